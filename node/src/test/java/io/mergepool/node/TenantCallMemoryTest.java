@@ -29,7 +29,8 @@ class TenantCallMemoryTest {
             MergepoolClient client = group.connect(group.startNode("a"), group.createTenant("shop"));
             client.execute("CREATE TABLE t (k INT PRIMARY KEY) WITH (shard_count = 1)");
             client.execute("INSERT INTO t VALUES (1)");
-            // Flushes the row to a file.
+            // Makes the owner fetch the row, and then flush it to a file.
+            client.queryRows("SELECT * FROM t");
             client.execute("ALTER TABLE t ADD COLUMN extra INT");
             client.queryRows("SELECT * FROM t");
             TableReference table = TableReference.newBuilder().setTableName("t").build();

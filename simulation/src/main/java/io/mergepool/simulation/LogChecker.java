@@ -14,7 +14,7 @@ import java.util.HexFormat;
 import java.util.Map;
 import java.util.Set;
 
-/** Reads the committed slots of the first log stream in order, checks that each direct append had credit, and that the stored record trims a slot before it is deleted. */
+/** Reads the committed slots of the first log stream in order, checks that each blind write had credit or a grant, and that the stored record trims a slot before it is deleted. */
 final class LogChecker implements SimulatedBucket.Listener {
     private final Simulator simulator;
     private final Map<String, LogSlot> uncheckedSlotsByKey = new HashMap<>();
@@ -78,7 +78,7 @@ final class LogChecker implements SimulatedBucket.Listener {
         for (LogSection section : slot.getSectionsList()) {
             simulator.checkInvariant(
                     shardsWithCredit.contains(section.getShard())
-                            || section.getEntriesList().stream().allMatch(entry -> entry.getAttachment() != 0),
+                            || section.getEntriesList().stream().allMatch(entry -> entry.getAttachment() != 0 || entry.getHasGrant()),
                     Invariant.NO_APPEND_WITHOUT_CREDIT,
                     () -> getSlotKey(nextSlot));
         }

@@ -1,13 +1,35 @@
 package io.mergepool.simulation;
 
-import com.google.common.collect.ImmutableMap;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ImmutableMap;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
+import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.protocol.CommitOutcome;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.shard.write.BacklogBound;
+import io.mergepool.storage.scan.RowMutation;
+import io.mergepool.testsupport.DetectsRemoval;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
 /** Records with rows in two tables. The first node leads the stream and owns one shard, and the second owns the other. */
 class AtomicAdmissionTest {
-    private static final ShardId OTHER_SHARD = ShardId.newBuilder().setTableId(2).build();
+    private static final ShardId OTHER_SHARD =
+            ShardId.newBuilder().setTableId(2).build();
 
     private final ScriptedCluster script = new ScriptedCluster(new BacklogBound(1000, 1L << 30, 10_000));
     private final Simulator simulator = script.simulator;
@@ -33,11 +55,13 @@ class AtomicAdmissionTest {
 
     private byte[] createRows(int rowCount) {
         nextId += rowCount;
-        return BatchCodec.encode(script.createUpserts(1, LongStream.range(nextId - rowCount, nextId).toArray()));
+        return BatchCodec.encode(script.createUpserts(
+                1, LongStream.range(nextId - rowCount, nextId).toArray()));
     }
 
     private CompletableFuture<CommitOutcome> commitRows(int rowCount, int otherRowCount) {
-        return first.writer.commitRows(ImmutableMap.of(SHARD, createRows(rowCount), OTHER_SHARD, createRows(otherRowCount)), null);
+        return first.writer.commitRows(
+                ImmutableMap.of(SHARD, createRows(rowCount), OTHER_SHARD, createRows(otherRowCount)), null);
     }
 
     private int countRows(SimulatedNode owner, ShardId shard) {
@@ -47,11 +71,13 @@ class AtomicAdmissionTest {
 
     private void assertRowCounts(int expectedCount, int expectedOtherCount) {
         simulator.advanceTime(Duration.ofSeconds(2));
-        assertThat(List.of(countRows(first, SHARD), countRows(second, OTHER_SHARD))).containsExactly(expectedCount, expectedOtherCount);
+        assertThat(List.of(countRows(first, SHARD), countRows(second, OTHER_SHARD)))
+                .containsExactly(expectedCount, expectedOtherCount);
     }
 
     private void assertFails(CompletableFuture<?> commit, ErrorCode expectedCode) {
-        assertThatThrownBy(() -> simulator.waitForResult(commit)).matches(error -> MergepoolException.hasCode(error, expectedCode));
+        assertThatThrownBy(() -> simulator.waitForResult(commit))
+                .matches(error -> MergepoolException.hasCode(error, expectedCode));
     }
 
     private Duration measureLatency(CompletableFuture<?> commit) {
@@ -83,10 +109,13 @@ class AtomicAdmissionTest {
 
     @DetectsRemoval(SafetyRule.GRANT_IS_RESERVED_IN_BACKLOG)
     void concurrentGrantsStayWithinBound() {
-        List<CompletableFuture<CommitOutcome>> commits = Stream.generate(() -> commitRows(1, 400)).limit(5).toList();
+        List<CompletableFuture<CommitOutcome>> commits =
+                Stream.generate(() -> commitRows(1, 400)).limit(5).toList();
 
         assertRowCounts(2, 800);
-        assertThat(commits).filteredOn(CompletableFuture::isCompletedExceptionally).hasSize(3);
+        assertThat(commits)
+                .filteredOn(CompletableFuture::isCompletedExceptionally)
+                .hasSize(3);
     }
 
     @Test
@@ -94,7 +123,8 @@ class AtomicAdmissionTest {
         ShardId thirdShard = createUnownedShard();
         simulator.waitForResult(first.acquireShard(thirdShard));
 
-        simulator.waitForResult(first.writer.commitRows(ImmutableMap.of(SHARD, createRows(1500), thirdShard, createRows(1500)), null));
+        simulator.waitForResult(
+                first.writer.commitRows(ImmutableMap.of(SHARD, createRows(1500), thirdShard, createRows(1500)), null));
 
         assertThat(countRows(first, SHARD) + countRows(first, thirdShard)).isEqualTo(3000);
         assertFails(commitRows(1, 1), ErrorCode.RETRY_LATER);
@@ -106,7 +136,8 @@ class AtomicAdmissionTest {
             simulator.advanceTime(Duration.ofMillis(1013));
             Duration latency = measureLatency(commitRows(1, 900).exceptionally(_ -> null));
 
-            // Each is refused but the first, so it needs only messages, of at most 3 ms each. An idle owner fetches every 100 ms.
+            // Each is refused but the first, so it needs only messages, of at most 3 ms each. An idle owner fetches
+            // every 100 ms.
             assertThat(latency).isLessThan(Duration.ofMillis(index == 0 ? 150 : 25));
         }
     }
@@ -119,20 +150,23 @@ class AtomicAdmissionTest {
         assertFails(commitRows(7, 600), ErrorCode.UNAVAILABLE);
 
         simulator.waitForResult(first.acquireShard(OTHER_SHARD));
-        assertThat(List.of(countRows(first, SHARD), countRows(first, OTHER_SHARD))).containsExactly(5, 600);
+        assertThat(List.of(countRows(first, SHARD), countRows(first, OTHER_SHARD)))
+                .containsExactly(5, 600);
     }
 
     @Test
     void recordWaitsForUnattachedShardAndDelaysNoOther() {
         ShardId newShard = createUnownedShard();
-        CompletableFuture<?> waitingCommit = first.writer.commitRows(ImmutableMap.of(SHARD, createRows(2), newShard, createRows(3)), null);
+        CompletableFuture<?> waitingCommit =
+                first.writer.commitRows(ImmutableMap.of(SHARD, createRows(2), newShard, createRows(3)), null);
 
         assertThat(measureLatency(commitRows(1, 1))).isLessThan(Duration.ofMillis(100));
         assertRowCounts(1, 1);
 
         simulator.waitForResult(second.acquireShard(newShard));
         simulator.waitForResult(waitingCommit);
-        assertThat(List.of(countRows(first, SHARD), countRows(second, newShard))).containsExactly(3, 3);
+        assertThat(List.of(countRows(first, SHARD), countRows(second, newShard)))
+                .containsExactly(3, 3);
     }
 
     @DetectsRemoval(SafetyRule.REFUSED_RECORD_IS_NEVER_LOGGED)
@@ -183,7 +217,8 @@ class AtomicAdmissionTest {
         for (int index = 0; index < statementCounts.length; index++) {
             ShardId shard = OTHER_SHARD.toBuilder().setShardIndex(index).build();
             large.createShard(shard, "tenant");
-            large.simulator.waitForResult(large.owner.writer.writeRows(shard, BatchCodec.encode(large.createUpserts(0, 1, 2, 3)), null));
+            large.simulator.waitForResult(
+                    large.owner.writer.writeRows(shard, BatchCodec.encode(large.createUpserts(0, 1, 2, 3)), null));
             rowsByShard.put(shard, BatchCodec.encode(large.createUpserts(0, 0)));
             LongStream.of(1, 2, 3).forEach(id -> repeatUpdate(large, shard, id, statementCounts));
         }
@@ -198,7 +233,8 @@ class AtomicAdmissionTest {
     }
 
     private static void repeatUpdate(ScriptedCluster target, ShardId shard, long id, long[] statementCounts) {
-        RowMutation update = target.cluster.table.createMutation(rowId -> rowId == id, row -> Optional.of(row.incrementValue()));
+        RowMutation update =
+                target.cluster.table.createMutation(rowId -> rowId == id, row -> Optional.of(row.incrementValue()));
         var _ = target.owner.host.mutate(shard, update, false, null).thenRun(() -> {
             statementCounts[shard.getShardIndex()]++;
             repeatUpdate(target, shard, id, statementCounts);
