@@ -193,10 +193,12 @@ class ConcurrentMutationsTest {
             4 | INSERT INTO t VALUES (20, 70)   | DELETE FROM t WHERE NOT EXISTS (SELECT 1 FROM bonuses b WHERE b.k = t.k)
             4 | INSERT INTO t VALUES (20, 70)   | DELETE FROM t USING missing m WHERE m.k = t.k
             4 | INSERT INTO t VALUES (20, 70)   | UPDATE t SET n = -1 WHERE n NOT IN (SELECT k FROM bonuses)
-            1 | INSERT INTO t VALUES (20, 70)   | UPDATE t SET n = -1 WHERE k IN (SELECT k FROM t JOIN missing USING (k))
+            4 | INSERT INTO t VALUES (20, 70)   | DELETE FROM t WHERE k IN (SELECT k FROM t JOIN missing USING (k))
+            4 | INSERT INTO t VALUES (20, 70)   | UPDATE t SET n = -1 WHERE k IN (SELECT k FROM t JOIN missing USING (k))
+            1 | UPDATE t SET n = n WHERE k = 20 | UPDATE t SET n = -1 WHERE k IN (SELECT k FROM t JOIN missing USING (k))
             4 | UPDATE t SET n = n WHERE k = 20 | UPDATE t SET n = -1 FROM missing m WHERE m.k = t.k
             """)
-    void evaluatesAgainForRowRewrittenWithEqualValues(int shardCount, String rewrite, String sql) {
+    void keepsRowRewrittenWithEqualValues(int shardCount, String rewrite, String sql) {
         createTable(shardCount);
         executeScript("INSERT INTO t VALUES (20, 70), (21, 71); CREATE TABLE missing (k BIGINT PRIMARY KEY)");
         client.execute("INSERT INTO missing VALUES (20), (21)");
@@ -298,13 +300,21 @@ class ConcurrentMutationsTest {
     void incrementRechecksCurrentVersionWithoutConflict(String condition) {
         createTable(4);
         group.runBeforeNextStatementRecord(
-                () -> executeScript("INSERT INTO bonuses VALUES (99, 1); INSERT INTO t VALUES (3, 5), (4, 70)"));
+                () -> executeScript(
+                        "INSERT INTO bonuses VALUES (99, 1); UPDATE t SET n = CASE k WHEN 3 THEN 5 ELSE 70 END WHERE k IN (3, 4)"));
 
         assertThat(client.executeWithId("p", 1, "UPDATE t SET n = n + 1 WHERE " + condition))
                 .isEqualTo(19);
 
         assertThat(client.queryRows("SELECT k, n FROM t WHERE n <> 1 ORDER BY k"))
                 .containsExactly(List.of(3L, 6), List.of(4L, 70));
+
+        // The same rows from a blind write follow the statement instead.
+        group.runBeforeNextStatementRecord(() -> client.execute("INSERT INTO t VALUES (3, 5), (4, 70)"));
+        assertThat(client.executeWithId("p", 2, "UPDATE t SET n = n + 1 WHERE " + condition))
+                .isEqualTo(18);
+        assertThat(client.queryRows("SELECT k, n FROM t WHERE n <> 2 ORDER BY k"))
+                .containsExactly(List.of(3L, 5), List.of(4L, 70));
     }
 
     @ParameterizedTest

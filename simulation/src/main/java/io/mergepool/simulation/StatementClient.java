@@ -30,6 +30,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -205,7 +206,7 @@ final class StatementClient implements Client {
                 (warehouse, table) -> new PlannedUpdate.Mutation(
                         table,
                         true,
-                        0,
+                        OptionalInt.empty(),
                         SourceTables.NONE,
                         parts -> parts.accept(SimulatedWarehouse.encodeMutation(
                                 isDelete,

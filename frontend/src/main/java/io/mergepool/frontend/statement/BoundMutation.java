@@ -78,6 +78,7 @@ public final class BoundMutation implements RowMutation {
 
     private final ScanRequest scanRequest;
     private final long snapshotSequence;
+    private final boolean conflictsWithStatements;
 
     /** Null unless {@link #hasSingleCondition}. */
     private final @Nullable CompiledCondition singleCondition;
@@ -97,6 +98,7 @@ public final class BoundMutation implements RowMutation {
         this.types = schema.getColumnTypes();
         this.keyCodec = new KeyCodec(schema);
         this.entries = message.getEntriesList();
+        this.conflictsWithStatements = message.getConflictsWithStatements();
         this.snapshotSequence = message.getSnapshotSequencesMap().values().stream()
                 .collect(MoreCollectors.toOptional())
                 .orElse(Long.MAX_VALUE);
@@ -140,6 +142,11 @@ public final class BoundMutation implements RowMutation {
     @Override
     public long getSnapshotSequence() {
         return snapshotSequence;
+    }
+
+    @Override
+    public boolean conflictsWithStatements() {
+        return conflictsWithStatements;
     }
 
     @Override

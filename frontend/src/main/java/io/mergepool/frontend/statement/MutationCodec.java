@@ -92,7 +92,8 @@ public final class MutationCodec {
     }
 
     private static MutationMessage.Builder createShardMessage(MutationMessage message, int shardIndex) {
-        MutationMessage.Builder result = MutationMessage.newBuilder();
+        MutationMessage.Builder result =
+                MutationMessage.newBuilder().setConflictsWithStatements(message.getConflictsWithStatements());
         return message.containsSnapshotSequences(shardIndex)
                 ? result.putSnapshotSequences(shardIndex, message.getSnapshotSequencesOrThrow(shardIndex))
                 : result;

@@ -25,14 +25,15 @@ public sealed interface PlannedUpdate {
      * UPDATE or DELETE.
      *
      * @param readsOwnTable whether a subquery or the FROM clause reads {@code table}, and could see the statement's changes
-     * @param strictEvaluationCount how many of the first evaluations skip a row that was rewritten after their query
+     * @param strictEvaluationCount how many of the first evaluations skip a row that another statement has changed after
+     *     their query. Empty if no query selects the rows
      * @param evaluator evaluates the statement, and passes its parts, at least one and with disjoint keys, to its argument.
      *     Each call uses the same current time
      */
     record Mutation(
             TableDefinition table,
             boolean readsOwnTable,
-            int strictEvaluationCount,
+            OptionalInt strictEvaluationCount,
             SourceTables sources,
             Consumer<Consumer<MutationMessage>> evaluator)
             implements PlannedUpdate {}

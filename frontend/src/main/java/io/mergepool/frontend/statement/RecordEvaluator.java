@@ -161,7 +161,7 @@ record RecordEvaluator(
             boolean prefersAtomic,
             int conflictCount,
             UnaryOperator<MutationMessage> restriction) {
-        Map<Integer, Long> snapshotSequences = conflictCount < mutation.strictEvaluationCount()
+        Map<Integer, Long> snapshotSequences = mutation.strictEvaluationCount().isPresent()
                 ? session.warehouse().readLastSequences(mutation.table()).join()
                 : Map.of();
         return stageChanges(mutation.table(), (record, parts) -> {
@@ -169,6 +169,8 @@ record RecordEvaluator(
             mutation.evaluator()
                     .accept(part -> stager.addPart(restriction.apply(part).toBuilder()
                             .putAllSnapshotSequences(snapshotSequences)
+                            .setConflictsWithStatements(conflictCount
+                                    < mutation.strictEvaluationCount().orElse(0))
                             .build()));
             record.setChanges(stager.finishMutation(
                     requestId == null ? null : Fingerprints.identifyPart(requestId, decision.computeOffset(record)),

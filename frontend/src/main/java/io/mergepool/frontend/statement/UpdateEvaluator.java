@@ -14,12 +14,14 @@ import io.mergepool.sql.parse.StatementSyntax;
 import io.mergepool.sql.plan.StatementPlan;
 import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the queries that an INSERT, UPDATE or DELETE contains, when its {@link PlannedUpdate} asks for their result. */
 public record UpdateEvaluator(Session session, String sql) {
-    private static final int MAX_STRICT_UPDATE_COUNT = 10;
+    /** Constant UPDATEs of a row must not starve a statement. */
+    private static final int MAX_STRICT_EVALUATION_COUNT = 10;
 
     public PlannedUpdate toPlannedUpdate(StatementPlan plan) {
         return switch (plan) {
@@ -33,7 +35,7 @@ public record UpdateEvaluator(Session session, String sql) {
                 new PlannedUpdate.Mutation(
                         mutation.table(),
                         false,
-                        0,
+                        OptionalInt.empty(),
                         SourceTables.NONE,
                         parts -> parts.accept(
                                 ChangeEncoder.encodeChanges(mutation.table().schema(), mutation.changes())));
@@ -70,15 +72,12 @@ public record UpdateEvaluator(Session session, String sql) {
         };
     }
 
-    /**
-     * A DELETE never removes a rewritten row. An UPDATE changes the row's current version if constant writes would starve it, or
-     * if it cannot be evaluated again because it would read the changes that it has made on other shards.
-     */
-    private static int countStrictEvaluations(StatementPlan.KeyedMutation mutation) {
-        if (mutation.change().assignments().isEmpty()) {
-            return Integer.MAX_VALUE;
+    /** A statement cannot be evaluated again if it would read the changes that it has made on other shards. */
+    private static OptionalInt countStrictEvaluations(StatementPlan.KeyedMutation mutation) {
+        if (mutation.readsOwnTable() && mutation.table().shardCount() > 1) {
+            return OptionalInt.of(0);
         }
-        return mutation.readsOwnTable() && mutation.table().shardCount() > 1 ? 0 : MAX_STRICT_UPDATE_COUNT;
+        return OptionalInt.of(MAX_STRICT_EVALUATION_COUNT);
     }
 
     private void evaluateSubqueries(StatementPlan.SubqueryMutation mutation, Consumer<MutationMessage> parts) {

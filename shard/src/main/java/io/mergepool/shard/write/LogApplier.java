@@ -72,6 +72,11 @@ public final class LogApplier implements ShardLog.Subscriber {
         return publisher.getCommittedSequence();
     }
 
+    /** See {@link RowPublisher#isBlindWrite}. */
+    boolean isBlindWrite(long sequence) {
+        return publisher.isBlindWrite(sequence);
+    }
+
     public void handleManifestChange() {
         publisher.handleManifestChange();
     }

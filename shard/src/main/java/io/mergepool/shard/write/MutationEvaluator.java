@@ -24,12 +24,15 @@ import io.mergepool.storage.scan.Scans;
 import io.mergepool.storage.visibility.RewrittenRows;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -77,6 +80,7 @@ public final class MutationEvaluator {
     private final String tenantName;
     private final KeyCodec keyCodec;
     private final RowMutation mutation;
+    private final LongPredicate isBlindWrite;
     private final List<ByteString> skippedKeys = new ArrayList<>();
     private long skippedKeyBytes;
     private long skippedRowCount;
@@ -84,12 +88,18 @@ public final class MutationEvaluator {
     /** Null if the scanned snapshot has no write after {@link RowMutation#getSnapshotSequence}. */
     private @Nullable RewrittenRows rewrittenRows;
 
-    public MutationEvaluator(TableSchema schema, RowMutation mutation, MemoryManager memoryManager, String tenantName) {
+    public MutationEvaluator(
+            TableSchema schema,
+            RowMutation mutation,
+            LongPredicate isBlindWrite,
+            MemoryManager memoryManager,
+            String tenantName) {
         this.memoryManager = memoryManager;
         this.tenantName = tenantName;
         this.schema = schema;
         this.keyCodec = new KeyCodec(schema);
         this.mutation = mutation;
+        this.isBlindWrite = isBlindWrite;
     }
 
     /** Throws the error of the first row for which the statement is invalid. */
@@ -261,8 +271,7 @@ public final class MutationEvaluator {
     private boolean evaluateRows(RowBatch rows, SkipHandler skipHandler, Predicate<RowBatch> consumer) {
         RowBatch changes;
         try {
-            changes = mutation.computeChanges(rows);
-            checkNotRewritten(changes);
+            changes = removeRewrittenRows(mutation.computeChanges(rows));
             if (changes.rowCount() == 1 && exceedsSlice(changes)) {
                 checkRowSize(changes);
             }
@@ -279,13 +288,24 @@ public final class MutationEvaluator {
                 : changes.rowCount() == 0 || consumer.test(changes);
     }
 
-    private void checkNotRewritten(RowBatch changes) {
-        if (rewrittenRows != null
-                && listKeys(changes)
-                        .map(key -> ByteString.copyFrom(key).toByteArray())
-                        .anyMatch(rewrittenRows::containsKey)) {
+    /** The statement is ordered before a blind write that has followed its query, so that write's row stays. */
+    private RowBatch removeRewrittenRows(RowBatch changes) {
+        if (rewrittenRows == null) {
+            return changes;
+        }
+        List<OptionalLong> sequences = listKeys(changes)
+                .map(key -> ByteString.copyFrom(key).toByteArray())
+                .map(rewrittenRows::findSequence)
+                .toList();
+        int[] selection = IntStream.range(0, changes.rowCount())
+                .filter(index -> sequences.get(index).stream().noneMatch(isBlindWrite))
+                .toArray();
+        if (mutation.conflictsWithStatements()
+                && Arrays.stream(selection)
+                        .anyMatch(index -> sequences.get(index).isPresent())) {
             throw new RowMutation.StaleRowException();
         }
+        return RowBatches.selectRows(changes, selection, selection.length);
     }
 
     private boolean evaluateHalves(RowBatch rows, SkipHandler skipHandler, Predicate<RowBatch> consumer) {

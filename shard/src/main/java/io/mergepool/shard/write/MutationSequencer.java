@@ -273,7 +273,12 @@ public final class MutationSequencer {
     }
 
     private MutationEvaluator createEvaluator(RowMutation mutation) {
-        return new MutationEvaluator(shard.getSchema(), mutation, context.environment.memory(), shard.getTenantName());
+        return new MutationEvaluator(
+                shard.getSchema(),
+                mutation,
+                shard.getApplier()::isBlindWrite,
+                context.environment.memory(),
+                shard.getTenantName());
     }
 
     private boolean checkCapacity(CompletableFuture<RequestOutcome> completion) {

@@ -1,6 +1,9 @@
 package io.mergepool.shard.write;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.google.common.primitives.ImmutableLongArray;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
@@ -44,9 +47,13 @@ final class RowPublisher {
     /** Smaller pieces, as a table with many shards has, are encoded again as one block. Each block costs a merge time. */
     private static final int MIN_BLOCK_ROW_COUNT = 32;
 
+    /** Only a statement between two blind writes starts a new range. */
+    private static final int MAX_BLIND_RANGE_COUNT = 256;
+
     private final HostContext context;
     private final OwnedShard shard;
     private final @Nullable LateRowFilter filter;
+    private final RangeSet<Long> blindSequences = TreeRangeSet.create();
     private volatile long committedSequence;
     private volatile long firstUnappliedSlot = Long.MAX_VALUE;
     /** Serial executor only. The tombstones up to this sequence reject no row. */
@@ -85,7 +92,7 @@ final class RowPublisher {
     }
 
     /** Serial executor only. */
-    Publication publishEntries(LogPosition position, List<LogEntry> entries) {
+    synchronized Publication publishEntries(LogPosition position, List<LogEntry> entries) {
         long firstSequence = committedSequence + 1;
         List<byte[]> blocks = new ArrayList<>();
         Deque<Integer> acceptedCounts = new ArrayDeque<>();
@@ -108,7 +115,11 @@ final class RowPublisher {
         for (LogEntry entry : entries) {
             loggedRowCount += entry.getRowCount();
             loggedBytes += entry.getExpandedBytes();
+            long startSequence = firstSequence + rowCount;
             rowCount += entry.getRowCount() == 0 ? 0 : acceptedCounts.removeFirst();
+            if (entry.getKind() == LogEntry.Kind.BATCH) {
+                recordBlindWrite(Range.closedOpen(startSequence, firstSequence + rowCount));
+            }
             lastSequences.add(firstSequence + rowCount - 1);
             if (entry.hasProducer()) {
                 requests.add(entry.getProducer());
@@ -127,6 +138,18 @@ final class RowPublisher {
         return new Publication(
                 new Commit(position, firstSequence, blocks, rowCount, expandedBytes, requests, expiredSequence),
                 lastSequences.build());
+    }
+
+    private synchronized void recordBlindWrite(Range<Long> sequences) {
+        blindSequences.add(sequences);
+        if (blindSequences.asRanges().size() > MAX_BLIND_RANGE_COUNT) {
+            blindSequences.remove(blindSequences.asRanges().iterator().next());
+        }
+    }
+
+    /** Returns true if {@code sequence} is known to be that of a blind write. Blocks while entries are being published. */
+    synchronized boolean isBlindWrite(long sequence) {
+        return blindSequences.contains(sequence);
     }
 
     private void removeLateRowsFromBacklog(long rowCount, long expandedBytes) {

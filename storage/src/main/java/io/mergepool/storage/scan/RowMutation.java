@@ -24,9 +24,14 @@ public interface RowMutation {
     /** Lets a long evaluation fail with UNAVAILABLE once {@code cancellationCheck} returns true. */
     default void setCancellationCheck(BooleanSupplier cancellationCheck) {}
 
-    /** Returns the sequence above which a row is newer than the snapshot in which a query selected it, and so is stale. */
+    /** Returns the sequence above which a row is newer than the query that selected it. Such a row of a blind write is not changed. */
     default long getSnapshotSequence() {
         return Long.MAX_VALUE;
+    }
+
+    /** Returns whether any other row above {@link #getSnapshotSequence} is stale. */
+    default boolean conflictsWithStatements() {
+        return false;
     }
 
     /** Returns the scan for candidate rows: no limit, and every column in schema order. */

@@ -3,6 +3,7 @@ package io.mergepool.storage.visibility;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.file.BaseFile;
 import java.util.IdentityHashMap;
+import java.util.OptionalLong;
 
 /** Finds the visible rows of an open snapshot whose sequence is above {@code earlierSequence}. For one thread; may block. */
 public final class RewrittenRows {
@@ -15,14 +16,17 @@ public final class RewrittenRows {
         this.earlierSequence = earlierSequence;
     }
 
-    public boolean containsKey(byte[] key) {
+    /** Returns the sequence of the row with {@code key}, if that is such a row. */
+    public OptionalLong findSequence(byte[] key) {
         RowReference row = snapshot.findVisibleRow(key);
-        if (row != null && row.segment() instanceof BaseFile file) {
-            return file.metadata.getMaxSequence() > earlierSequence
-                    && readersByFile.computeIfAbsent(file, SequenceReader::new).getSequence(row.rowIndex())
-                            > earlierSequence;
+        if (row == null
+                || (row.segment() instanceof BaseFile file && file.metadata.getMaxSequence() <= earlierSequence)) {
+            return OptionalLong.empty();
         }
         // The location of an in-memory row is its sequence.
-        return row != null && row.getLocation() > earlierSequence;
+        long sequence = row.segment() instanceof BaseFile file
+                ? readersByFile.computeIfAbsent(file, SequenceReader::new).getSequence(row.rowIndex())
+                : row.getLocation();
+        return sequence > earlierSequence ? OptionalLong.of(sequence) : OptionalLong.empty();
     }
 }
