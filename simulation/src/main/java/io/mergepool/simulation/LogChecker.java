@@ -78,7 +78,8 @@ final class LogChecker implements SimulatedBucket.Listener {
         for (LogSection section : slot.getSectionsList()) {
             simulator.checkInvariant(
                     shardsWithCredit.contains(section.getShard())
-                            || section.getEntriesList().stream().allMatch(entry -> entry.getAttachment() != 0 || entry.getHasGrant()),
+                            || section.getEntriesList().stream()
+                                    .allMatch(entry -> entry.getAttachment() != 0 || entry.getHasGrant()),
                     Invariant.NO_APPEND_WITHOUT_CREDIT,
                     () -> getSlotKey(nextSlot));
         }

@@ -127,7 +127,8 @@ final class CommitAdmission {
             StreamShard shard = requireNonNull(batch.shard);
             LogEntry entry = builder.setRowCount(batch.rows.getRowCount())
                     .setRows(batch.rows.getRows())
-                    .setExpandedBytes(batch.rows.getExpandedBytes()).setHasGrant(batch.hasGrant())
+                    .setExpandedBytes(batch.rows.getExpandedBytes())
+                    .setHasGrant(batch.hasGrant())
                     .build();
             claim.recordLoggedBatch(shard, batch.rows);
             shard.recordEntry(entry, pipeline.getOpenSlot());
