@@ -8,4 +8,6 @@
 
 **Fix:** A table's Arrow schema states the number of dropped columns in its metadata, and `load` counts them as absent ones. Smaller batches are safe now that [a rerun uses the first run's size](bug-load-rerun-after-add-column.md).
 
-**Test:** `LoadRerunTest.loadsLargeFileAfterManyDroppedColumns`.
+**Regression:** 0.3.0 recorded no size, so the rerun of its load sent the smaller batches and revived all 120,000 deleted rows. `load` now asks whether the table has a batch under the id that 0.3.0 would have used, and then sends the same requests. For one batch that id is `--producer-id` itself, which says nothing about the file. New loads therefore always use the derived id; otherwise one small file would bring back the oversized batch for every later one. An id that 0.3.0 has used keeps that release's size for one-batch files until it expires. Refusing such reruns needs the same evidence, and would stop jobs that reuse one id for each day's file.
+
+**Tests:** `LoadRerunTest.loadsLargeFileAfterManyDroppedColumns`, `loadsLargeFileWithUsedProducerIdAfterManyDroppedColumns` and `recognizesRepeatOfPreviousReleaseWithDroppedColumns`.

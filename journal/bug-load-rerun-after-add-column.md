@@ -17,7 +17,7 @@
 | Identify batches by the file's bytes and a row range, and resume from `GetLastBatchNumber` | Ignores all columns, but a rerun of every load by 0.3.0 would apply twice. It would also silently leave a newly added column NULL |
 | Record what the first run decided | Chosen |
 
-Before its first row, `BatchSender` records two numbers, each as the batch number of an empty ingest under a derived id. One is the row limit, by the hash of the rows: a rerun uses it, and so sends the same requests. The other is the hash of the rows, by the hash of the file: a rerun that reads other rows from the same file is refused. The batches keep the ids of 0.3.0, and the node still decides what is a repeat, so a wrong record can skip no row.
+Before its first row, `BatchSender` records two numbers, each as the batch number of an empty ingest under a derived id. One is the row limit, by the hash of the rows: a rerun uses it, and so sends the same requests. The other is the hash of the rows, by the hash of the file: a rerun that reads other rows from the same file is refused. The node still decides what is a repeat, so a wrong record can skip no row.
 
 **Cost:** With `--producer-id`, two lookups and two empty writes. The file is read once more for its hash. If the table has grown so wide that the recorded batches exceed a request's limit, the rerun fails. Reading and recording are not atomic: two first runs that start sending at the same moment, with different schemas, can each apply.
 

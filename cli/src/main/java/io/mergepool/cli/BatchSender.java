@@ -22,8 +22,7 @@ final class BatchSender {
     private final BackpressureRetries retries;
     private final String tableName;
     private final StagedRows rows;
-    private String singleBatchProducerId = UUID.randomUUID().toString();
-    private String multiBatchProducerId = singleBatchProducerId;
+    private String batchProducerId = UUID.randomUUID().toString();
     private long batchRowLimit;
     private long batchNumber;
 
@@ -56,11 +55,29 @@ final class BatchSender {
                                     + " To store all its rows again, pass another --producer-id. No rows were loaded.")
                             .formatted(producerId, tableName));
         }
-        batchRowLimit = recordIfAbsent(deriveProducerId("load-limit-", producerId, contentHash), batchRowLimit);
-        singleBatchProducerId = producerId;
         // A node recognizes each batch by itself. If two versions of a file shared an id, an edited batch would
         // overwrite the rows of a later batch that is skipped.
-        multiBatchProducerId = deriveProducerId("load-", producerId, contentHash);
+        batchProducerId = deriveProducerId("load-", producerId, contentHash);
+        matchPreviousRelease(producerId);
+        batchRowLimit = recordIfAbsent(deriveProducerId("load-limit-", producerId, contentHash), batchRowLimit);
+    }
+
+    /**
+     * Selects the requests of 0.3.0 if it may have sent them. It recorded no row limit, ignored dropped columns, and sent a load
+     * of one batch under {@code producerId} itself.
+     */
+    private void matchPreviousRelease(String producerId) throws IOException {
+        long previousRowLimit = rows.computeBatchRowLimit(0);
+        if (hasStoredBatch(batchProducerId)) {
+            batchRowLimit = previousRowLimit;
+        } else if (hasStoredBatch(producerId) && rows.fitsInOneBatch(previousRowLimit)) {
+            batchRowLimit = previousRowLimit;
+            batchProducerId = producerId;
+        }
+    }
+
+    private boolean hasStoredBatch(String producerId) {
+        return client.findLastBatchNumber(producerId, tableName).isPresent();
     }
 
     /** The table is no part of the result, because a node keeps the ids of ingests per table, also across a rename. */
@@ -86,8 +103,6 @@ final class BatchSender {
     }
 
     void sendBatch() {
-        String producerId =
-                rows.getBatch().getRowCount() == rows.getRowCount() ? singleBatchProducerId : multiBatchProducerId;
-        retries.runRequest(() -> client.ingest(tableName, rows.getInputColumns(), producerId, batchNumber));
+        retries.runRequest(() -> client.ingest(tableName, rows.getInputColumns(), batchProducerId, batchNumber));
     }
 }

@@ -4,10 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.hash.Hashing;
+import io.mergepool.cli.load.FileStager;
+import io.mergepool.cli.load.InputOptions;
+import io.mergepool.cli.load.StagedRows;
+import io.mergepool.client.MergepoolClient;
 import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -96,20 +103,71 @@ class LoadRerunTest {
 
     @Test
     void loadsLargeFileAfterManyDroppedColumns() throws IOException {
-        String tenantName = cluster.createTenantWithOrders();
-        StringBuilder createSql = new StringBuilder("CREATE TABLE events (id BIGINT PRIMARY KEY");
-        StringBuilder dropSql = new StringBuilder();
-        for (int index = 0; index < 85; index++) {
-            createSql.append(", c%d INT".formatted(index));
-            dropSql.append("; ALTER TABLE events DROP COLUMN c").append(index);
-        }
-        cluster.runCommand("sql", "--tenant", tenantName, createSql + ") WITH (shard_count = 1)" + dropSql)
-                .requireOutput();
+        String tenantName = createEventsWithDroppedColumns(85, 85);
         Path file = Files.writeString(directory.resolve("events.csv"), "id\n" + "1\n".repeat(110_000));
 
         assertThatCode(() -> cluster.runCommand("load", "--tenant", tenantName, "--table=events", file.toString())
                         .requireOutput())
                 .doesNotThrowAnyException();
+    }
+
+    /** 0.3.0 ignored dropped columns. With 11 other columns, it ended a batch at the first multiple of 512 from 100,000 rows. */
+    @ParameterizedTest
+    @ValueSource(ints = {90_000, 100_352, 120_000})
+    void recognizesRepeatOfPreviousReleaseWithDroppedColumns(int rowCount) throws IOException {
+        String tenantName = createEventsWithDroppedColumns(20, 10);
+        Path file = Files.writeString(directory.resolve("events.csv"), "id\n" + "1\n".repeat(rowCount));
+        sendBatchesOfPreviousRelease(tenantName, file, 100_352);
+        runSql(tenantName, "DELETE FROM events WHERE id = 1");
+
+        loadEvents(tenantName, file);
+
+        assertThat(runSql(tenantName, "SELECT id FROM events")).isEqualTo("id\n");
+    }
+
+    private void sendBatchesOfPreviousRelease(String tenantName, Path file, int batchRowCount) throws IOException {
+        try (MergepoolClient client = cluster.getLocalCluster()
+                        .connect(cluster.getLocalCluster().loadTenantToken(tenantName));
+                StagedRows rows = new FileStager(
+                                new InputOptions(), client.getTableSchema("events"), List.of(), _ -> {})
+                        .stageFile(file, client.getAllocator())) {
+            String producerId = rows.getRowCount() <= batchRowCount
+                    ? "job"
+                    : "load-" + Hashing.sha256().hashString(rows.computeContentHash() + "job", StandardCharsets.UTF_8);
+            for (long batchNumber = 1; rows.loadNextBatch(batchRowCount); batchNumber++) {
+                client.ingest("events", rows.getInputColumns(), producerId, batchNumber);
+            }
+        }
+    }
+
+    @Test
+    void loadsLargeFileWithUsedProducerIdAfterManyDroppedColumns() throws IOException {
+        String tenantName = createEventsWithDroppedColumns(85, 85);
+        loadEvents(tenantName, Files.writeString(directory.resolve("small.csv"), "id\n1\n"));
+
+        loadEvents(tenantName, Files.writeString(directory.resolve("large.csv"), "id\n" + "2\n".repeat(100_000)));
+
+        assertThat(runSql(tenantName, "SELECT id FROM events ORDER BY id")).isEqualTo("id\n1\n2\n");
+    }
+
+    private void loadEvents(String tenantName, Path file) {
+        cluster.runCommand("load", "--tenant", tenantName, "--table=events", "--producer-id=job", file.toString())
+                .requireOutput();
+    }
+
+    /** Returns the name of a new tenant. */
+    private String createEventsWithDroppedColumns(int valueColumnCount, int droppedColumnCount) {
+        String tenantName = cluster.createTenantWithOrders();
+        String columns = IntStream.range(0, valueColumnCount)
+                .mapToObj(", c%d INT"::formatted)
+                .collect(Collectors.joining());
+        String dropSql = IntStream.range(0, droppedColumnCount)
+                .mapToObj("; ALTER TABLE events DROP COLUMN c%d"::formatted)
+                .collect(Collectors.joining());
+        runSql(
+                tenantName,
+                "CREATE TABLE events (id BIGINT PRIMARY KEY" + columns + ") WITH (shard_count = 1)" + dropSql);
+        return tenantName;
     }
 
     /** Loads two batches with one key, deletes that key, runs {@code alterSql}, and loads them into {@code rerunTableName}. */

@@ -138,14 +138,24 @@ public final class StagedRows implements AutoCloseable {
 
     /** Returns the row count at which a batch ends to fit in a node's memory with the table's current columns. */
     public long computeBatchRowLimit() {
+        return computeBatchRowLimit(Integer.parseInt(
+                batch.getSchema().getCustomMetadata().getOrDefault(SchemaMetadataKeys.DROPPED_COLUMN_COUNT, "0")));
+    }
+
+    public long computeBatchRowLimit(int droppedColumnCount) {
         // A decimal takes up to 16 bytes, so it counts as two values.
         long absentDecimalCount = batch.getFieldVectors().stream()
                 .filter(vector -> vector instanceof DecimalVector && absentColumnNames.contains(vector.getName()))
                 .count();
-        int droppedColumnCount = Integer.parseInt(
-                batch.getSchema().getCustomMetadata().getOrDefault(SchemaMetadataKeys.DROPPED_COLUMN_COUNT, "0"));
         long rowValueCount = batch.getFieldVectors().size() + absentDecimalCount + droppedColumnCount;
         return Math.min(MAX_BATCH_ROW_COUNT, Math.ceilDiv(MAX_REQUEST_VALUE_COUNT, rowValueCount));
+    }
+
+    /** Call it before the first {@link #loadNextBatch}. */
+    public boolean fitsInOneBatch(long rowLimit) throws IOException {
+        boolean hasAllRows = !loadNextBatch(rowLimit) || batch.getRowCount() == rowCount;
+        readPosition = 0;
+        return hasAllRows;
     }
 
     /** Appends chunks to an empty batch until it reaches {@code rowLimit} or a size limit. Returns false if none remain. */
