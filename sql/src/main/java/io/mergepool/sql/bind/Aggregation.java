@@ -84,8 +84,8 @@ final class Aggregation {
     }
 
     ColumnReference addAggregate(BoundAggregate aggregate, ColumnAllocator allocator) {
-        ColumnReference result = resultsByAggregate.computeIfAbsent(
-                aggregate, _ -> allocator.createColumn(aggregate.type(), aggregate.argument()));
+        ColumnReference result =
+                resultsByAggregate.computeIfAbsent(aggregate, _ -> allocator.createColumn(aggregate.type()));
         resultIds.set(result.index());
         return result;
     }

@@ -73,16 +73,8 @@ final class ArithmeticBinder {
                 ColumnType.DOUBLE,
                 isAdditive ? Coercions.Usage.TERM : Coercions.Usage.FACTOR,
                 DESCRIPTION);
-        Expression result = createArithmetic(
-                operation, coercions.requireNumber(Operand.of(sides.getFirst()), DESCRIPTION), sides.getLast());
-        List<Expression> quotient = Calls.findArguments(result, ScalarFunction.CHECKED_DIVIDE);
-        return Operand.of(
-                !quotient.isEmpty() && context.allocator.declaresLargeNumbers(quotient.getFirst())
-                        ? Calls.createCall(
-                                ScalarFunction.CHECKED_DIVIDE,
-                                TypeRules.widenQuotientType(result.type(), quotient.getFirst(), quotient.getLast()),
-                                quotient)
-                        : result);
+        return Operand.of(createArithmetic(
+                operation, coercions.requireNumber(Operand.of(sides.getFirst()), DESCRIPTION), sides.getLast()));
     }
 
     /** Returns the unbound parameter that stands for the result, if the other operand is one too or is an integer constant. */

@@ -133,7 +133,7 @@ final class RelationBuilder {
 
     /** Adds a column for {@code expression}, which has no subquery and reads no column added since getRelation. */
     ColumnReference addColumn(Expression expression) {
-        ColumnReference column = context.allocator.createColumn(expression.type(), expression);
+        ColumnReference column = context.allocator.createColumn(expression.type());
         pendingColumns.put(column, expression);
         return column;
     }

@@ -60,9 +60,8 @@ final class Subqueries {
     }
 
     ColumnReference addSubquery(Subquery subquery) {
-        ColumnReference placeholder = subquery instanceof Scalar scalar
-                ? allocator.createColumn(scalar.value().type(), scalar.value())
-                : allocator.createColumn(ColumnType.BOOLEAN);
+        ColumnReference placeholder = allocator.createColumn(
+                subquery instanceof Scalar scalar ? scalar.value().type() : ColumnType.BOOLEAN);
         subqueriesByPlaceholder.put(placeholder, subquery);
         return placeholder;
     }

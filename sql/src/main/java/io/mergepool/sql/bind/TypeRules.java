@@ -9,12 +9,10 @@ import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.ColumnReference;
 import io.mergepool.query.expression.Expression.Constant;
-import io.mergepool.query.expression.NumericFunctions;
 import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.query.value.Casts;
 import io.mergepool.query.value.SqlErrors;
 import io.mergepool.query.value.SqlValues;
-import io.mergepool.sql.relation.ColumnAllocator;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
@@ -37,7 +35,7 @@ final class TypeRules {
     private static final int MAX_COLUMN_QUOTIENT_DIGITS = 26;
 
     /** A quotient keeps this many integer digits, which hold any BIGINT. */
-    private static final int QUOTIENT_INTEGER_DIGITS = ColumnAllocator.MAX_ORDINARY_INTEGER_DIGITS;
+    private static final int QUOTIENT_INTEGER_DIGITS = 20;
 
     /** A product that needs more than 38 digits is rounded to no fewer than this many after the point. */
     private static final int MIN_ROUNDED_PRODUCT_SCALE = 20;
@@ -157,17 +155,6 @@ final class TypeRules {
             case REMAINDER -> createDecimal(Math.min(leftDigits, rightDigits), largerScale);
             default -> createDecimal(Math.max(leftDigits, rightDigits) + 1, largerScale);
         };
-    }
-
-    /** Gives a 38-digit {@code type} more integer digits, as far as the smallest nonzero quotient still passes its check. */
-    static ColumnType widenQuotientType(ColumnType type, Expression dividend, Expression divisor) {
-        int integerDigits = countIntegerDigits(dividend) + divisor.type().scale();
-        int minScale =
-                dividend.type().scale() + countIntegerDigits(divisor) + NumericFunctions.MIN_SIGNIFICANT_DIGITS - 1;
-        int scale = Math.max(minScale, ColumnType.MAX_PRECISION - integerDigits);
-        return type.precision() == ColumnType.MAX_PRECISION && scale < type.scale()
-                ? createDecimal(integerDigits, scale)
-                : type;
     }
 
     /**

@@ -3,7 +3,6 @@ package io.mergepool.sql.bind;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import io.mergepool.format.ColumnType;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.ColumnReference;
@@ -53,10 +52,7 @@ final class Windows {
     private record Ordering(List<ColumnReference> partitionColumns, List<SortKey> sortKeys) {}
 
     ColumnReference addWindow(BoundWindow window, ColumnAllocator allocator) {
-        Expression source = window.aggregate() != null
-                ? window.aggregate().argument()
-                : Iterables.getFirst(window.arguments(), null);
-        return resultsByWindow.computeIfAbsent(window, _ -> allocator.createColumn(window.type(), source));
+        return resultsByWindow.computeIfAbsent(window, _ -> allocator.createColumn(window.type()));
     }
 
     boolean computesAny(BitSet columnIds) {
