@@ -179,8 +179,14 @@ class GroupLogTest {
         script.cluster.homeStreams = _ -> 1;
         script.restartOwner();
         assertThat(script.getManifest().getLog().getStreamIndex()).isEqualTo(1);
-        assertThat(tryAppend(second, 0, createAppend(script.createUpserts(2, 1))))
-                .isFalse();
+        // Stream 0 has lost its leader, so only the next leader's refusal shows that the shard has left it.
+        assertThatThrownBy(() -> simulator.waitForResult(second.host.commitRecord(
+                        0, createAppend(script.createUpserts(2, 1)), unavailableShard -> {
+                            if (unavailableShard.filter(SHARD::equals).isPresent()) {
+                                throw new MergepoolException(ErrorCode.UNAVAILABLE, "The leader has refused the shard");
+                            }
+                        })))
+                .hasMessageContaining("The leader has refused the shard");
         appendRows(second, 3, 2);
         assertReadHasAllRows();
 
