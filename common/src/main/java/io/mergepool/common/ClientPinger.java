@@ -1,6 +1,7 @@
 package io.mergepool.common;
 
 import io.grpc.Attributes;
+import io.grpc.Context;
 import io.grpc.ServerCall;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
@@ -13,12 +14,24 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends HTTP/2 PING frames to the client of one connection. Frames arrive in order, so once a PING is acknowledged, the server
  * has read every cancellation that the client sent before the PING. Thread-safe.
  */
 public final class ClientPinger extends Http2FrameListenerDecorator {
+    private record TimedPing(long sendNanos, long sendEpochMillis, CompletableFuture<Long> acknowledgement) {
+        /** The monotonic clock of a suspended machine may stand still. */
+        boolean isWithin(Duration maxAge) {
+            return System.nanoTime() - sendNanos < maxAge.toNanos()
+                    && System.currentTimeMillis() - sendEpochMillis < maxAge.toMillis();
+        }
+    }
+
+    /** The pinger of a tenant's current call. */
+    public static final Context.Key<ClientPinger> CONTEXT_KEY = Context.key("pinger");
+
     static final Attributes.Key<ClientPinger> KEY = Attributes.Key.create("pinger");
 
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -31,6 +44,7 @@ public final class ClientPinger extends Http2FrameListenerDecorator {
     private final AtomicLong nextPayload = new AtomicLong(FIRST_PAYLOAD);
     private final Map<Long, CompletableFuture<Void>> acknowledgementsByPayload = new ConcurrentHashMap<>();
 
+    private @Nullable TimedPing recentPing;
     private long pingedVersion = -1;
     private CompletableFuture<Void> versionPing = CompletableFuture.completedFuture(null);
 
@@ -89,6 +103,16 @@ public final class ClientPinger extends Http2FrameListenerDecorator {
             versionPing = sendPing();
         }
         return versionPing;
+    }
+
+    /** Like {@link #sendPing}, but shares a PING younger than {@code maxAge}. Returns a {@link System#nanoTime} before it was sent. */
+    public synchronized CompletableFuture<Long> awaitRecentPing(Duration maxAge) {
+        if (recentPing == null || !recentPing.isWithin(maxAge)) {
+            long sendNanos = System.nanoTime();
+            recentPing = new TimedPing(
+                    sendNanos, System.currentTimeMillis(), sendPing().thenApply(_ -> sendNanos));
+        }
+        return recentPing.acknowledgement();
     }
 
     @Override

@@ -48,6 +48,7 @@ class LateAttemptTest {
     private LateResetProxy proxy;
     private FlightSqlClient flightClient;
     private CallOption headers;
+    private CallOption headersWithoutId;
 
     @BeforeEach
     void startGroup(@TempDir Path directory) throws IOException {
@@ -61,6 +62,7 @@ class LateAttemptTest {
                         .build());
         FlightCallHeaders values = new FlightCallHeaders();
         values.insert("authorization", "Bearer " + token);
+        headersWithoutId = new HeaderCallOption(values);
         values.insert("producer_id", "p");
         values.insert("batch_number", "1");
         headers = new HeaderCallOption(values);
@@ -128,6 +130,23 @@ class LateAttemptTest {
         assertThat(client.queryRows("DESCRIBE t")).isEqualTo(initialColumns);
         assertThat(client.executeWithId("p", 1, sql)).isZero();
         assertThat(client.queryRows("DESCRIBE t")).isNotEqualTo(initialColumns);
+    }
+
+    @DetectsRemoval(SafetyRule.WRITE_WITHOUT_ID_FOLLOWS_PING)
+    void cancelledInsertWithoutRequestIdChangesNothing() throws Exception {
+        client.execute("CREATE TABLE t (k INT PRIMARY KEY)");
+        // The query returns once the shards are attached, so that a write needs no second attempt.
+        assertThat(client.queryRows("SELECT k FROM t")).isEmpty();
+
+        assertOnlyOpenCallApplies(() -> flightClient.executeUpdate("INSERT INTO t VALUES (1)", headersWithoutId));
+    }
+
+    @Test
+    void cancelledStatementWithoutRequestIdChangesNothing() throws Exception {
+        client.execute("CREATE TABLE t (k INT PRIMARY KEY)");
+
+        assertOnlyOpenCallApplies(
+                () -> flightClient.executeUpdate("INSERT INTO t SELECT count(*) + 1 FROM t", headersWithoutId));
     }
 
     @Test

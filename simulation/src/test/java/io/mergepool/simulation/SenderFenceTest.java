@@ -1,5 +1,6 @@
 package io.mergepool.simulation;
 
+import io.mergepool.protocol.ShardId;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,12 +8,16 @@ import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.wal.CommitSender;
 import io.mergepool.store.StoredMessages;
 import io.mergepool.testsupport.DetectsRemoval;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -86,6 +91,36 @@ class SenderFenceTest {
         leader.process.resume();
 
         assertThat(readIds()).containsExactly(1L);
+    }
+
+    private void sendRowWithDeadline(long id) {
+        long deadlineNanos =
+                sender.process.getNanoTime() + Duration.ofMillis(200).toNanos();
+        var _ = sender.host.commitRecord(
+                0,
+                sender.writer.createRequest(Map.of(SHARD, BatchCodec.encode(script.createUpserts(0, id))), null),
+                new CommitSender.RetryCheck() {
+                    @Override
+                    public void checkRetry(Optional<ShardId> unavailableShard) {}
+
+                    @Override
+                    public CompletableFuture<OptionalLong> startAttempt() {
+                        return CompletableFuture.completedFuture(OptionalLong.of(deadlineNanos));
+                    }
+                });
+    }
+
+    @DetectsRemoval(SafetyRule.LEADER_CHECKS_DEADLINE)
+    void logsRecordOfValidSenderOnlyBeforeItsDeadline() {
+        sendRowWithDeadline(2);
+        simulator.advanceTime(Duration.ofMillis(100));
+        leader.process.pause(true);
+        sendRowWithDeadline(3);
+        simulator.advanceTime(Duration.ofMillis(210));
+
+        leader.process.resume();
+
+        assertThat(readIds()).containsExactly(1L, 2L);
     }
 
     @Test

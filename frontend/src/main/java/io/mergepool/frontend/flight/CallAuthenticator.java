@@ -128,7 +128,12 @@ public final class CallAuthenticator implements ServerInterceptor {
             return GrpcErrors.refuseCall(call, GrpcErrors.toMergepoolException(error));
         }
         return Contexts.interceptCall(
-                Context.current().withValue(CALLER_KEY, caller),
+                Context.current()
+                        .withValues(
+                                CALLER_KEY,
+                                caller,
+                                ClientPinger.CONTEXT_KEY,
+                                caller.pinger().orElse(null)),
                 bearerToken == null ? returnToken(call, token) : call,
                 headers,
                 next);

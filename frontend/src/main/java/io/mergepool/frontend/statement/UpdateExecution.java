@@ -126,7 +126,7 @@ public final class UpdateExecution {
                 }
                 return decision.abortStatement(error);
             }
-            if (requestId != null) {
+            if (requestId != null || !proposal.hasCompletedRowCount()) {
                 prepareCommit(proposal);
             }
             if (update instanceof PlannedUpdate.Mutation) {
@@ -139,14 +139,14 @@ public final class UpdateExecution {
 
     /**
      * Stores the batch number first, so that a producer that resumes above its last number never adopts {@code proposal}. An
-     * attempt that its client has abandoned must not replace the abort of a later one.
+     * attempt that its client has abandoned must not replace the abort of a later one, nor follow a repeat without a request id.
      */
     private void prepareCommit(StatementRecord.Builder proposal) {
         try {
             if (SafetyRule.BATCH_NUMBER_IS_STORED_BEFORE_RECORD.isEnforced()) {
                 writeBatchNumber(proposal.build());
             }
-            if (decision.mayBeAborted()) {
+            if (requestId == null || decision.mayBeAborted()) {
                 cancellationReader.get().join();
             }
             session.checkNotCancelled();

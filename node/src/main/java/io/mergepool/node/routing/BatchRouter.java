@@ -24,6 +24,7 @@ import io.mergepool.shard.wal.CommitMessages;
 import io.mergepool.shard.wal.CommitSender;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -55,7 +56,7 @@ public final class BatchRouter {
     }
 
     CompletableFuture<Void> writeBatch(
-            TableDefinition table, SortedMap<Integer, byte[]> rowsByShard, RequestId requestId) {
+            TableDefinition table, SortedMap<Integer, byte[]> rowsByShard, RequestId requestId, boolean isClientId) {
         TableWrite write = createTableWrite(table, rowsByShard);
         long rowCount = 0;
         for (ShardBatch batch : write.getBatchesList()) {
@@ -66,7 +67,7 @@ public final class BatchRouter {
                 .orElseThrow(() ->
                         new MergepoolException(ErrorCode.NOT_FOUND, "Tenant " + table.tenantName() + " was deleted"));
         CommitRecord record = CommitRecords.createIngestRecord(tenant, table.tableId(), requestId, rowCount);
-        return commitRecord(table, record, write).thenRun(() -> {});
+        return commitRecord(table, record, write, isClientId).thenRun(() -> {});
     }
 
     private static TableWrite createTableWrite(TableDefinition table, SortedMap<Integer, byte[]> rowsByShard) {
@@ -79,7 +80,8 @@ public final class BatchRouter {
     }
 
     /** Completes when all of {@code write} is durable. After any error but UNAVAILABLE, this call has stored none of it. */
-    CompletableFuture<CommitOutcome> commitRecord(TableDefinition table, CommitRecord record, TableWrite write) {
+    CompletableFuture<CommitOutcome> commitRecord(
+            TableDefinition table, CommitRecord record, TableWrite write, boolean isClientId) {
         Optional<String> storeRefusal = catalog.findStoreRefusal();
         if (storeRefusal.isPresent()) {
             return CompletableFuture.failedFuture(new MergepoolException(ErrorCode.UNAVAILABLE, storeRefusal.get()));
@@ -87,7 +89,9 @@ public final class BatchRouter {
         CommitRequest request =
                 CommitRequest.newBuilder().setRecord(record).addWrites(write).build();
         Supplier<CompletableFuture<CommitOutcome>> commit = () -> host.commitRecord(
-                        catalog.getSnapshot().getHomeStream(table.tenantName()), request, new TableRetryCheck(table))
+                        catalog.getSnapshot().getHomeStream(table.tenantName()),
+                        request,
+                        new TableRetryCheck(table, isClientId ? null : new ClientDeadlines(write.getSerializedSize())))
                 .exceptionally(error -> {
                     throw convertError(table, GrpcErrors.toMergepoolException(error));
                 });
@@ -111,12 +115,19 @@ public final class BatchRouter {
     /** Ends the attempts of one write once they cannot succeed, or its client has gone. */
     private final class TableRetryCheck implements CommitSender.RetryCheck {
         private final TableDefinition table;
+        private final @Nullable ClientDeadlines deadlines;
         private final Context callContext = Context.current();
         /** Only a shard's owner knows that it cannot open the shard because of a damaged file. */
         private @Nullable CompletableFuture<?> ownerCheck;
 
-        TableRetryCheck(TableDefinition table) {
+        TableRetryCheck(TableDefinition table, @Nullable ClientDeadlines deadlines) {
             this.table = table;
+            this.deadlines = deadlines;
+        }
+
+        @Override
+        public CompletableFuture<OptionalLong> startAttempt() {
+            return deadlines == null ? CommitSender.RetryCheck.super.startAttempt() : deadlines.startAttempt();
         }
 
         @Override

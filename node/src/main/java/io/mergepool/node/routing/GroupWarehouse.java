@@ -226,11 +226,11 @@ public final class GroupWarehouse implements Warehouse {
             KeyCodec keyCodec = catalog.getSnapshot().getActiveTable(table).keyCodec();
             SortedMap<Integer, byte[]> rowsByShard = BatchCodec.encodeByShard(rows, keyCodec, table.shardCount());
             if (clientRequestId != null) {
-                return batchRouter.writeBatch(table, rowsByShard, clientRequestId);
+                return batchRouter.writeBatch(table, rowsByShard, clientRequestId, true);
             }
             RequestId requestId = producers.acquireRequestId();
             return batchRouter
-                    .writeBatch(table, rowsByShard, requestId)
+                    .writeBatch(table, rowsByShard, requestId, false)
                     .whenComplete((_, _) -> producers.releaseRequestId(requestId));
         });
     }

@@ -48,7 +48,7 @@ public final class SenderFence {
     }
 
     /**
-     * Completes if the lease of {@code sender} was unrevoked at some time during this call and its deadline has not passed, and
+     * Completes if the lease of {@code sender} was unrevoked at some time during this call, and
      * otherwise fails with UNAVAILABLE. It takes a store request only once {@code lease_nanos} have passed.
      */
     public CompletableFuture<Void> admitSender(SenderLease sender) {
@@ -58,19 +58,13 @@ public final class SenderFence {
         if (isRevoked(sender)) {
             return CompletableFuture.failedFuture(createRevokedError(sender.getNodeId()));
         }
-        CompletableFuture<Void> confirmation =
-                isWithin(sender, sender.getLeaseNanos()) || SafetyRule.EXPIRED_STAMP_REQUIRES_LEASE_READ.isRemoved()
-                        ? CompletableFuture.completedFuture(null)
-                        : confirmStoredLease(sender.getNodeId());
-        return sender.hasDeadlineNanos() ? confirmation.thenRun(() -> checkDeadline(sender)) : confirmation;
+        return isWithin(sender, sender.getLeaseNanos()) || SafetyRule.EXPIRED_STAMP_REQUIRES_LEASE_READ.isRemoved()
+                ? CompletableFuture.completedFuture(null)
+                : confirmStoredLease(sender.getNodeId());
     }
 
-    private void checkDeadline(SenderLease sender) {
-        if (!isWithin(sender, sender.getDeadlineNanos())) {
-            throw new MergepoolException(
-                    ErrorCode.UNAVAILABLE,
-                    "A call of node %s arrived after its deadline".formatted(sender.getNodeId()));
-        }
+    public boolean isPastDeadline(SenderLease sender) {
+        return sender.hasDeadlineNanos() && !isWithin(sender, sender.getDeadlineNanos());
     }
 
     private boolean isWithin(SenderLease sender, long durationNanos) {

@@ -72,6 +72,11 @@ final class CommitAdmission {
             refuseCommit(commit, new MergepoolException(ErrorCode.UNAVAILABLE, storeRefusal.get()));
             return;
         }
+        if (term.senderFence.isPastDeadline(commit.request.getSenderLease())
+                && SafetyRule.LEADER_CHECKS_DEADLINE.isEnforced()) {
+            refuseCommit(commit, createRepeatError("its deadline has passed"));
+            return;
+        }
         CreditPolicy.Claim claim = credits.startClaim();
         commit.blockedBatches.clear();
         for (PendingCommit.Batch batch : commit.batches) {

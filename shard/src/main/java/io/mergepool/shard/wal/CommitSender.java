@@ -13,6 +13,7 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.HostContext;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -28,6 +29,11 @@ public final class CommitSender {
          * @param unavailableShard a shard for whose owner the leader has waited in vain
          */
         void checkRetry(Optional<ShardId> unavailableShard);
+
+        /** Precedes each call, on any thread. Completes with the time on the event loop's clock by which the record must be logged. */
+        default CompletableFuture<OptionalLong> startAttempt() {
+            return CompletableFuture.completedFuture(OptionalLong.empty());
+        }
     }
 
     private static final Backoff BACKOFF = Backoff.ofMillis(20, 100);
@@ -59,8 +65,18 @@ public final class CommitSender {
     }
 
     private void sendRecord() {
+        var _ = retryCheck.startAttempt().whenComplete((deadlineNanos, error) -> {
+            if (error == null) {
+                callLeader(deadlineNanos);
+            } else {
+                failCommit(GrpcErrors.toMergepoolException(error));
+            }
+        });
+    }
+
+    private void callLeader(OptionalLong deadlineNanos) {
         var _ = connection
-                .callLeader(LogRequest.newBuilder().setCommit(request))
+                .callLeader(LogRequest.newBuilder().setCommit(request), deadlineNanos)
                 .whenComplete((response, error) -> {
                     if (error != null) {
                         hasUnknownOutcome = true;

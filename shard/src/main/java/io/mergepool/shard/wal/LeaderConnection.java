@@ -75,7 +75,7 @@ final class LeaderConnection {
         return sendCall(operation, OptionalLong.empty());
     }
 
-    /** Like {@link #callLeader(LogRequest.Builder)}, but the leader refuses an append that arrives after {@code deadlineNanos}. */
+    /** Like {@link #callLeader(LogRequest.Builder)}, but the leader does not log a commit record after {@code deadlineNanos}. */
     CompletableFuture<LogResponse> callLeader(LogRequest.Builder operation, OptionalLong deadlineNanos) {
         return deadlineNanos.isEmpty()
                         || localLeaders.leaseStamper.hasRecentClock(
