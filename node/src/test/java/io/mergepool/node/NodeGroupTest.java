@@ -161,6 +161,9 @@ class NodeGroupTest {
         updates.get();
         // A drain ends only when the node's shards have no pins.
         group.drainNode("b");
+        assertThat(listOwners()).doesNotContain("b");
+        // The query waits until node a has claimed the released shards.
+        assertThat(client.queryRows("SELECT count(*) FROM items")).containsExactly(List.of(24L));
         assertThat(listOwners()).containsOnly("a");
     }
 

@@ -1,12 +1,12 @@
 package io.mergepool.simulation;
 
-import io.mergepool.protocol.ShardId;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.protocol.LeaseRecord;
+import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.wal.CommitSender;
 import io.mergepool.store.StoredMessages;
