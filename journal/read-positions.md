@@ -63,3 +63,13 @@ work saturated. Both were overloaded, so the latencies show nothing about either
 |---|---|---|---|
 | 0.3.0 | 0 of 11,155 | 101 | 23.6 |
 | With positions and atomic admission | 0 of 11,155 | 92 | 19.2 |
+
+A lighter load had one writer of 1,000-row batches and one reader, on six shards and three nodes, with a load average of 50. The builds
+alternated. The figures are p50 / p99 in ms, and differ more between the runs of 0.3.0 than between the builds.
+
+| Build | Ingest | Lookup | Range scan of all shards |
+|---|---|---|---|
+| With positions | 53 / 133 | 26 / 57 | 47 / 100 |
+| 0.3.0 | 50 / 108 | 20 / 55 | 31 / 74 |
+| With positions | 42 / 91 | 21 / 58 | 39 / 96 |
+| 0.3.0 | 61 / 150 | 31 / 84 | 50 / 137 |
