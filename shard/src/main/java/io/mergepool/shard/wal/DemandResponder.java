@@ -42,15 +42,12 @@ final class DemandResponder {
     }
 
     private final Function<ShardId, @Nullable ShardLog> findShard;
-    private final Consumer<ShardLog> fetchRequester;
 
     private final ListMultimap<Long, Reservation> reservationsByDemandId =
             MultimapBuilder.linkedHashKeys().arrayListValues().build();
     private final List<DemandAnswer> unsentAnswers = new ArrayList<>();
 
-    /** @param fetchRequester includes a shard in the next fetch */
-    DemandResponder(Function<ShardId, @Nullable ShardLog> findShard, Consumer<ShardLog> fetchRequester) {
-        this.fetchRequester = fetchRequester;
+    DemandResponder(Function<ShardId, @Nullable ShardLog> findShard) {
         this.findShard = findShard;
     }
 
@@ -74,12 +71,17 @@ final class DemandResponder {
         unsentAnswers.clear();
     }
 
-    /** Call it after the shards have received the sections of {@code response}. */
-    void handleResponse(LogResponse response) {
+    /**
+     * Call it after the shards have received the sections of {@code response}.
+     *
+     * @param fetchRequester gets each shard that must receive more before a demand is answered
+     */
+    void handleResponse(LogResponse response, Consumer<ShardLog> fetchRequester) {
         if (!reservationsByDemandId.isEmpty()) {
             releaseReservations(response);
         }
-        response.getDemandsList().forEach(demand -> answerDemand(demand, response.getCommittedEndSlot()));
+        response.getDemandsList()
+                .forEach(demand -> answerDemand(demand, response.getCommittedEndSlot(), fetchRequester));
         response.getAwaitedShardsList().stream()
                 .map(findShard)
                 .filter(Objects::nonNull)
@@ -102,7 +104,7 @@ final class DemandResponder {
         });
     }
 
-    private void answerDemand(HeadroomDemand demand, long committedEndSlot) {
+    private void answerDemand(HeadroomDemand demand, long committedEndSlot, Consumer<ShardLog> fetchRequester) {
         if (demand.getShardsCount() == 0) {
             return;
         }

@@ -45,7 +45,7 @@ final class StreamFollower {
     private final Set<ShardLog> laggingShards = new LinkedHashSet<>();
 
     private final Map<ShardId, ShardLog> shardsById = new HashMap<>();
-    private final DemandResponder demands = new DemandResponder(shardsById::get, this::addWaitingShard);
+    private final DemandResponder demands = new DemandResponder(shardsById::get);
     /** Whether the next fetch starts even without a shard to fetch for. */
     private boolean isDemandFetchDue;
 
@@ -190,7 +190,12 @@ final class StreamFollower {
             return;
         }
         handleResponse(shardFetches, call.resultNow());
-        demands.handleResponse(call.resultNow());
+        demands.handleResponse(call.resultNow(), shard -> {
+            // If this fetch has left the shard behind, an immediate repeat would do the same, without end.
+            if (shardFetches.stream().noneMatch(fetch -> fetch.shard().equals(shard))) {
+                addWaitingShard(shard);
+            }
+        });
         isFetching = false;
         startFetch();
     }
