@@ -179,6 +179,10 @@ record SimulatedWarehouse(SimulatedCluster cluster, Coroutine coroutine, Supplie
                     0,
                     (host, _) -> new BlindWriter(cluster, host)
                             .commitRows(rowsByShard, requestId, SimulatedNetwork.CALL_TIMEOUT));
+            // The checker reads the owners' states without the fetch that precedes a query.
+            for (ShardId shard : rowsByShard.keySet()) {
+                callOwner(table, shard.getShardIndex(), (host, _) -> host.awaitAcknowledgedWrites(List.of(shard)));
+            }
         }
         return CompletableFuture.completedFuture(null);
     }
