@@ -9,4 +9,7 @@ interface Client {
 
     /** Returns whether a request is still unanswered. */
     boolean isBusy();
+
+    /** Runs once the faults have ended and every shard is merged. */
+    default void checkFinalState() {}
 }

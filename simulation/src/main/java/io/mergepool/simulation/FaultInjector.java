@@ -72,12 +72,14 @@ final class FaultInjector {
 
     private boolean isStopped;
 
-    FaultInjector(SimulatedCluster cluster, Placement placement) {
+    /** @param changesStreams whether a tenant may have shards in several streams, where it has no commit position */
+    FaultInjector(SimulatedCluster cluster, Placement placement, boolean changesStreams) {
         this.cluster = cluster;
         this.simulator = cluster.simulator;
         this.placement = placement;
         this.enabledKinds = Stream.of(Kind.values())
                 .filter(kind -> kind == Kind.MOVE_SHARD || simulator.drawBoolean(0.5))
+                .filter(kind -> kind != Kind.CHANGE_STREAM || changesStreams)
                 .toList();
         this.hasSuspensions = simulator.drawBoolean(0.5);
         this.maxGapMillis = simulator.drawElement(List.of(1500L, 4000L, 8000L));

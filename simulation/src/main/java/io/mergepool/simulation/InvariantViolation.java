@@ -13,6 +13,16 @@ final class InvariantViolation extends AssertionError {
         BITMAPS_EQUAL_RECOMPUTED,
         /** A snapshot returns the same rows for as long as it is open. */
         STABLE_SNAPSHOT,
+        /** A query has all of a write's rows in the shards that it reads, or none. */
+        ATOMIC_WRITES,
+        /** No query has the rows of an attempt that was refused. */
+        NO_REFUSED_WRITE_APPLIED,
+        /** One attempt of a request is applied, and every repeat succeeds, even at the backlog bound. */
+        EXACTLY_ONCE,
+        /** A query has every write that was acknowledged, or read by a query, before it began. */
+        FRESH_QUERIES,
+        /** A tenant's writes and queries are strictly serializable. */
+        ONE_COMMIT_ORDER,
         AT_MOST_ONE_INSTALL_PER_INPUT,
         /** Only the owner grants attempts, and accepts only the latest, unexpired one. */
         NO_FENCED_RESULT,

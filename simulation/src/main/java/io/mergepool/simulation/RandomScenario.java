@@ -1,5 +1,7 @@
 package io.mergepool.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
@@ -17,6 +19,7 @@ import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.simulation.InvariantViolation.Invariant;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,6 +33,15 @@ import java.util.stream.LongStream;
 
 /** One seed: a random cluster under random load and faults, then the checks of progress and of leaks. */
 final class RandomScenario {
+    private enum Workload {
+        /** Several {@link SimulatedClient}s for each shard. */
+        SHARDS,
+        /** One {@link StatementClient}. */
+        STATEMENTS,
+        /** A {@link TenantClient} for each tenant. */
+        TENANTS
+    }
+
     private static final Duration FAULT_PHASE_DURATION = Duration.ofSeconds(40);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(10);
@@ -43,14 +55,15 @@ final class RandomScenario {
     private final List<ReferenceShard> references = new ArrayList<>();
     private final List<Client> clients = new ArrayList<>();
     private final Placement placement;
-    private final boolean hasStatementClient;
+    private final Workload workload;
     private boolean isRecovering;
 
     RandomScenario(long seed) {
         simulator = new Simulator(seed);
         TestTable table = TestTable.createTable(simulator.drawElement(List.of(TestTable.Layout.values())));
-        hasStatementClient = simulator.drawBoolean(0.25);
-        if (!hasStatementClient && simulator.drawBoolean(0.25)) {
+        workload =
+                seed % 3 == 2 ? Workload.TENANTS : simulator.drawBoolean(0.25) ? Workload.STATEMENTS : Workload.SHARDS;
+        if (workload == Workload.SHARDS && simulator.drawBoolean(0.25)) {
             table = table.addVersioning(Duration.ofSeconds(simulator.drawElement(List.of(1, 5))));
         }
         cluster = new SimulatedCluster(simulator, table, drawConfiguration(simulator));
@@ -113,10 +126,10 @@ final class RandomScenario {
     Simulator runScenario() {
         SimulatedNode firstNode = cluster.startNode("node0");
         simulator.waitUntil(firstNode::isRunning, RECOVERY_TIMEOUT, () -> "the first node starts");
-        if (hasStatementClient) {
-            createStatementClient(firstNode);
-        } else {
-            createShardClients(firstNode);
+        switch (workload) {
+            case SHARDS -> createShardClients(firstNode);
+            case STATEMENTS -> createStatementClient(firstNode);
+            case TENANTS -> createTenantClients(firstNode);
         }
         simulator.waitForResult(firstNode.host.stop());
         simulator.addInvariantCheck(this::checkAnswers);
@@ -127,11 +140,11 @@ final class RandomScenario {
             cluster.startScheduler();
             return cluster.getSchedulerProcess();
         });
-        FaultInjector faults = new FaultInjector(cluster, placement);
+        FaultInjector faults = new FaultInjector(cluster, placement, workload != Workload.TENANTS);
         faults.start();
         clients.forEach(Client::scheduleRequest);
         scheduleLongQuery();
-        if (!hasStatementClient && references.size() > 1 && simulator.drawBoolean(0.2)) {
+        if (workload == Workload.SHARDS && references.size() > 1 && simulator.drawBoolean(0.2)) {
             simulator.loop.schedule(
                     simulator.drawMillis(0, FAULT_PHASE_DURATION.toMillis()), references.getLast()::beginDrop);
         }
@@ -151,6 +164,7 @@ final class RandomScenario {
                 Invariant.PROGRESS,
                 this::describeNodes);
         references.stream().filter(shard -> !shard.isDropped()).forEach(this::checkMergedShard);
+        clients.forEach(Client::checkFinalState);
         pollUntil(
                 () -> cluster.bucketChecker.listGarbage().isEmpty(),
                 Invariant.NO_LEAKED_OBJECT,
@@ -159,14 +173,15 @@ final class RandomScenario {
         return simulator;
     }
 
-    private ReferenceShard createShard(SimulatedNode node, long tableId, int shardIndex, int writerCount) {
+    private ReferenceShard createShard(
+            SimulatedNode node, String tenantName, long tableId, int shardIndex, int writerCount) {
         ShardId id = ShardId.newBuilder()
                 .setTableId(tableId)
                 .setShardIndex(shardIndex)
                 .build();
         ReferenceShard reference = new ReferenceShard(simulator, id, writerCount);
         references.add(reference);
-        simulator.waitForResult(node.host.createShard(id, "tenant" + shardIndex % 2, "table", cluster.table.schema()));
+        simulator.waitForResult(node.host.createShard(id, tenantName, "table", cluster.table.schema()));
         placement.assignShard(id, "node" + simulator.random.nextInt(2));
         return reference;
     }
@@ -175,7 +190,8 @@ final class RandomScenario {
         int shardCount = simulator.random.nextInt(1, 4);
         long maxIdleMillis = simulator.drawElement(List.of(2000L, 5000L));
         for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
-            ReferenceShard reference = createShard(node, FIRST_TABLE_ID, shardIndex, simulator.random.nextInt(1, 4));
+            ReferenceShard reference = createShard(
+                    node, "tenant" + shardIndex % 2, FIRST_TABLE_ID, shardIndex, simulator.random.nextInt(1, 4));
             simulator.waitForResult(node.acquireShard(reference.id));
             RowBatch counterRow = cluster.table.createBatch(
                     List.of(Map.entry(ReferenceShard.COUNTER_ID, Optional.of(new TestTable.Row(0, 0)))));
@@ -189,9 +205,32 @@ final class RandomScenario {
     /** The second table replaces the first one under the same name. */
     private void createStatementClient(SimulatedNode node) {
         List<List<ReferenceShard>> tables = LongStream.of(FIRST_TABLE_ID, FIRST_TABLE_ID + 1)
-                .mapToObj(tableId -> List.of(createShard(node, tableId, 0, 1), createShard(node, tableId, 1, 1)))
+                .mapToObj(tableId -> List.of(
+                        createShard(node, "tenant0", tableId, 0, 1), createShard(node, "tenant0", tableId, 1, 1)))
                 .toList();
         clients.add(new StatementClient(cluster, tables));
+    }
+
+    /** Some shards begin outside their tenant's home stream, as after an upgrade from format version 3. */
+    private void createTenantClients(SimulatedNode node) {
+        Map<ShardId, Integer> homeStreams = new HashMap<>();
+        int tenantCount = simulator.random.nextInt(1, 3);
+        for (int tenantIndex = 0; tenantIndex < tenantCount; tenantIndex++) {
+            String tenantName = "tenant" + tenantIndex;
+            int homeStream = simulator.random.nextInt(tenantIndex + 1);
+            List<ShardId> shards = new ArrayList<>();
+            int shardCount = simulator.random.nextInt(2, 5);
+            for (int index = 0; index < shardCount; index++) {
+                ShardId shard =
+                        createShard(node, tenantName, FIRST_TABLE_ID + 2L * tenantIndex + index % 2, index / 2, 0).id;
+                shards.add(shard);
+                homeStreams.put(shard, homeStream);
+                simulator.waitForResult(
+                        node.host.acquireShard(shard, simulator.drawBoolean(0.1) ? 1 - homeStream : homeStream));
+            }
+            clients.add(new TenantClient(cluster, tenantName, shards));
+        }
+        cluster.homeStreams = shard -> requireNonNull(homeStreams.get(shard));
     }
 
     private void superviseProcess(Supplier<SimulatedProcess> starter) {
@@ -231,6 +270,9 @@ final class RandomScenario {
     }
 
     private void checkAnswer(SimulatedNode node, ReferenceShard reference) {
+        if (workload == Workload.TENANTS) {
+            return;
+        }
         node.findSnapshot(reference.id).ifPresent(snapshot -> {
             simulator.recordEvent("answer checked", "");
             reference.checkAnswer(node.host.getNodeId(), TestTable.readRows(simulator, snapshot));
@@ -293,7 +335,9 @@ final class RandomScenario {
     private void checkMergedShard(ReferenceShard reference) {
         SimulatedNode owner = cluster.findClaimants(reference.id).getFirst();
         Map<Long, TestTable.Row> rows = TestTable.readRows(simulator, owner.host.acquireSnapshot(reference.id));
-        reference.checkAnswer(owner.host.getNodeId(), rows);
+        if (workload != Workload.TENANTS) {
+            reference.checkAnswer(owner.host.getNodeId(), rows);
+        }
         List<FileMetadata> files =
                 cluster.bucketChecker.getManifest(reference.id).getFilesList();
         boolean isPartitioned = cluster.table.schema().partitionColumnIndex().isPresent();

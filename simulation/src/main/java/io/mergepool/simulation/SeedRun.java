@@ -17,15 +17,15 @@ final class SeedRun {
     private SeedRun() {}
 
     /** Starts no further seed after {@code maxFailureCount} have failed. */
-    static SeedRun runSeeds(long firstSeed, long seedCount, int maxFailureCount) {
+    static SeedRun runSeeds(long firstSeed, long seedCount, long seedStep, int maxFailureCount) {
         SeedRun run = new SeedRun();
         AtomicLong nextSeed = new AtomicLong(firstSeed);
         try (ExecutorService threads = Executors.newCachedThreadPool()) {
             for (int index = 0; index < Runtime.getRuntime().availableProcessors(); index++) {
                 threads.execute(() -> {
-                    for (long seed = nextSeed.getAndIncrement();
-                            seed < firstSeed + seedCount && run.errorsBySeed.size() < maxFailureCount;
-                            seed = nextSeed.getAndIncrement()) {
+                    for (long seed = nextSeed.getAndAdd(seedStep);
+                            seed < firstSeed + seedCount * seedStep && run.errorsBySeed.size() < maxFailureCount;
+                            seed = nextSeed.getAndAdd(seedStep)) {
                         run.runSeed(seed);
                     }
                 });

@@ -2,6 +2,7 @@ package io.mergepool.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import io.grpc.stub.StreamObserver;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -95,6 +96,12 @@ final class SimulatedNetwork {
                     }));
         });
         return result;
+    }
+
+    /** Like {@link #callServer}, but drops a duplicate of the request, as a real connection does. */
+    <T> CompletableFuture<T> callServerOnce(
+            SimulatedProcess client, SimulatedProcess server, Supplier<CompletableFuture<T>> handler) {
+        return callServer(client, server, Suppliers.memoize(handler::get));
     }
 
     /** Opens an ordered stream in each direction. A partition or the exit of either end breaks both. */

@@ -109,8 +109,12 @@ final class SimulatedNode {
         SimulatedNode leader = cluster.resolveAddress(address);
         inFlightLogBytes += request.getSerializedSize();
 
-        return cluster.network
-                .callServer(process, leader.process, () -> leader.handlePeerCall(host.getNodeId(), leaderId, request))
+        Supplier<CompletableFuture<LogResponse>> handler =
+                () -> leader.handlePeerCall(host.getNodeId(), leaderId, request);
+        // A refusal proves that nothing was logged only because the transport delivers a call at most once.
+        return (request.hasCommit()
+                        ? cluster.network.callServerOnce(process, leader.process, handler)
+                        : cluster.network.callServer(process, leader.process, handler))
                 .whenComplete((_, _) -> inFlightLogBytes -= request.getSerializedSize());
     }
 

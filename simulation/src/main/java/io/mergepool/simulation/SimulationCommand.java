@@ -21,6 +21,12 @@ public final class SimulationCommand implements Callable<Integer> {
     private long seedCount;
 
     @Option(
+            names = "--seed-step",
+            defaultValue = "1",
+            description = "The distance between seeds. Default: ${DEFAULT-VALUE}.")
+    private long seedStep;
+
+    @Option(
             names = "--max-failures",
             defaultValue = "10",
             description = "Stops after this many. Default: ${DEFAULT-VALUE}.")
@@ -55,7 +61,7 @@ public final class SimulationCommand implements Callable<Integer> {
 
     private int runSeeds() {
         SafetyRule.setRemovedRule(removedRule);
-        SeedRun run = SeedRun.runSeeds(firstSeed, seedCount, maxFailureCount);
+        SeedRun run = SeedRun.runSeeds(firstSeed, seedCount, seedStep, maxFailureCount);
         run.eventCounts.forEach((kind, count) -> System.out.printf("%,14d %s%n", count, kind));
         run.errorsBySeed.forEach((seed, error) -> System.out.printf(
                 "FAILED seed %d: %s%n",
@@ -73,13 +79,14 @@ public final class SimulationCommand implements Callable<Integer> {
         int exitCode = 0;
         for (SafetyRule rule : rules) {
             SafetyRule.setRemovedRule(rule);
-            Map.Entry<Long, Throwable> failure =
-                    SeedRun.runSeeds(firstSeed, seedCount, 1).errorsBySeed.firstEntry();
+            Map.Entry<Long, Throwable> failure = SeedRun.runSeeds(firstSeed, seedCount, seedStep, 1)
+                    .errorsBySeed
+                    .firstEntry();
             SafetyRule.setRemovedRule(null);
             if (failure == null) {
                 System.out.printf("| %s | none | NOT DETECTED |%n", rule);
                 exitCode = 1;
-            } else if (SeedRun.runSeeds(failure.getKey(), 1, 1).errorsBySeed.isEmpty()) {
+            } else if (SeedRun.runSeeds(failure.getKey(), 1, 1, 1).errorsBySeed.isEmpty()) {
                 System.out.printf(
                         "| %s | %d | %s |%n",
                         rule,

@@ -1,5 +1,6 @@
 package io.mergepool.simulation;
 
+import com.google.common.base.Throwables;
 import io.mergepool.common.VirtualEventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,10 +24,15 @@ final class Simulator {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Simulator.class);
 
+    /** More events than this at one instant are a busy loop, which would never reach a timeout. */
+    private static final int MAX_SIMULTANEOUS_EVENT_COUNT = 200_000;
+
     private final List<Runnable> invariantChecks = new ArrayList<>();
     private final Map<String, Long> eventCounts = new TreeMap<>();
     private @Nullable InvariantViolation violation;
     private long traceHash;
+    private long lastEventNanos;
+    private int simultaneousEventCount;
 
     Simulator(long seed) {
         this.random = new SplittableRandom(seed);
@@ -71,10 +77,23 @@ final class Simulator {
         }
     }
 
+    /** Records an exception of {@code check}, which a future would otherwise turn into the failure of a request. */
+    void runCheck(Runnable check) {
+        try {
+            check.run();
+        } catch (RuntimeException error) {
+            checkInvariant(
+                    false,
+                    InvariantViolation.Invariant.NO_UNEXPECTED_ERROR,
+                    () -> Throwables.getStackTraceAsString(error));
+        }
+    }
+
     /** Runs events, checking the invariants after each, and returns whether {@code condition} held in time. */
     boolean runUntil(BooleanSupplier condition, Duration timeout) {
         return loop.runUntil(
                 () -> {
+                    checkTimeAdvances();
                     invariantChecks.forEach(Runnable::run);
                     if (violation != null) {
                         throw violation;
@@ -82,6 +101,15 @@ final class Simulator {
                     return condition.getAsBoolean();
                 },
                 timeout);
+    }
+
+    private void checkTimeAdvances() {
+        simultaneousEventCount = loop.getNanoTime() == lastEventNanos ? simultaneousEventCount + 1 : 0;
+        lastEventNanos = loop.getNanoTime();
+        checkInvariant(
+                simultaneousEventCount < MAX_SIMULTANEOUS_EVENT_COUNT,
+                InvariantViolation.Invariant.PROGRESS,
+                () -> "events schedule each other without a delay");
     }
 
     void advanceTime(Duration duration) {

@@ -43,7 +43,11 @@ class RandomScenarioTest {
                         "late row sent",
                         "row rejected by tombstone",
                         "row accepted after expiry",
-                        "long query");
+                        "long query",
+                        "record committed",
+                        "record refused",
+                        "record outcome unknown",
+                        "query of several owners");
     }
 
     @Test
