@@ -28,6 +28,7 @@ from the rows that queries return. Statements and DDL can join as further operat
 
 - The first run never ended. An owner that needed a shard's newer slots to answer a demand fetched again at once, even if the last
   fetch could not deliver them, so virtual time stood still. That is fixed, and 200,000 events at one instant now violate `PROGRESS`.
+  A first fix skipped only the shards of the last fetch. Two shards then alternated, in 10 of 312 seeds.
 - A wrong guess: leaked files looked like a bug of retained states. The simulated coordinator had not closed its reads on exit.
 - A variant gives each attempt its own outcome, and expects a repeat to return the original's. It fails 30 of 30 seeds while owners
   drop the repeats, because the leader returns the repeat's own row count. Real repeats have equal counts, so clients cannot tell.

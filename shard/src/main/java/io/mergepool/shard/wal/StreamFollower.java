@@ -190,12 +190,10 @@ final class StreamFollower {
             return;
         }
         handleResponse(shardFetches, call.resultNow());
-        demands.handleResponse(call.resultNow(), shard -> {
-            // If this fetch has left the shard behind, an immediate repeat would do the same, without end.
-            if (shardFetches.stream().noneMatch(fetch -> fetch.shard().equals(shard))) {
-                addWaitingShard(shard);
-            }
-        });
+        // While the leader cannot deliver a shard's slots, immediate fetches for its demands would never end.
+        boolean isComplete = call.resultNow().getEndSlotsList().stream()
+                .allMatch(endSlot -> endSlot >= call.resultNow().getCommittedEndSlot());
+        demands.handleResponse(call.resultNow(), isComplete ? this::addWaitingShard : _ -> scheduleFullFetch());
         isFetching = false;
         startFetch();
     }
