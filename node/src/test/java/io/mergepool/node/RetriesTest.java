@@ -379,16 +379,28 @@ class RetriesTest {
         group.drainNode("b");
     }
 
-    /** Writes tombstones of absent keys until node b refuses even a small batch. */
+    /** Writes tombstones of absent keys until node b refuses even a single one. */
     private void fillBacklog() {
         for (int rowCount = 4096; rowCount >= 16; ) {
-            try (BatchWriter writer = new BatchWriter(first, "t")) {
-                LongStream.rangeClosed(1, rowCount).forEach(key -> writer.deleteRow(Map.of("k", -key)));
-            } catch (MergepoolException error) {
-                assertThat(error.getCode()).isEqualTo(ErrorCode.RETRY_LATER);
+            if (!tryDeleteKeys(LongStream.range(-rowCount, 0))) {
                 rowCount /= 4;
             }
         }
+        long key = -1;
+        while (tryDeleteKeys(LongStream.of(key))) {
+            key--;
+        }
+    }
+
+    /** Returns false if the batch is refused with RETRY_LATER. */
+    private boolean tryDeleteKeys(LongStream keys) {
+        try (BatchWriter writer = new BatchWriter(first, "t")) {
+            keys.forEach(key -> writer.deleteRow(Map.of("k", key)));
+        } catch (MergepoolException error) {
+            assertThat(error.getCode()).isEqualTo(ErrorCode.RETRY_LATER);
+            return false;
+        }
+        return true;
     }
 
     private static void ingestKeys(MergepoolClient client, long batchNumber, int startKey, int endKey) {
