@@ -11,7 +11,7 @@
 
   <properties>
     <!-- One JVM for every ten CPUs, and at least one. -->
-    <test.fork.count>0.1C</test.fork.count>
+    <test.fork.count>0.13C</test.fork.count>
   </properties>
 
   <dependencies>

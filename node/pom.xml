@@ -9,6 +9,10 @@
   <artifactId>mergepool-node</artifactId>
   <description>The storage node process</description>
 
+  <properties>
+    <test.fork.count>0.1C</test.fork.count>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.mergepool</groupId>

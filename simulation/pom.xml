@@ -9,6 +9,10 @@
   <artifactId>mergepool-simulation</artifactId>
   <description>Deterministic simulation of the production state machines</description>
 
+  <properties>
+    <test.fork.count>0.1C</test.fork.count>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.mergepool</groupId>
