@@ -10,7 +10,7 @@
   <description>A replicated subset of the S3 API</description>
 
   <properties>
-    <!-- One JVM for every ten CPUs, and at least one. -->
+    <!-- One JVM for every eight CPUs, and at least one. -->
     <test.fork.count>0.13C</test.fork.count>
   </properties>
 
