@@ -81,6 +81,13 @@ final class Placement {
         if (isAssignedElsewhere) {
             return isOwned ? node.host.releaseShard(shard.id) : CompletableFuture.completedFuture(null);
         }
-        return isOwned ? CompletableFuture.completedFuture(null) : node.acquireShard(shard.id);
+        if (!isOwned) {
+            return node.acquireShard(shard.id);
+        }
+        // Only an upgrade changes a home stream, and after it every shard is claimed again.
+        return cluster.bucketChecker.getManifest(shard.id).getLog().getStreamIndex()
+                        == cluster.homeStreams.applyAsInt(shard.id)
+                ? CompletableFuture.completedFuture(null)
+                : node.host.releaseShard(shard.id);
     }
 }
