@@ -1,0 +1,30 @@
+package io.mergepool.query;
+
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.protocol.CommitOutcome;
+import io.mergepool.protocol.CommitRequest;
+import io.mergepool.protocol.RequestId;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The upserts and tombstones of one atomic change of a tenant's tables. It reserves their memory. For one thread at a time. */
+public interface ChangeSet extends AutoCloseable {
+    /**
+     * Adds validated {@code rows}, which have every column of {@code table}. Of several rows with one key, the last one applies.
+     * Blocks only once the rows exceed one commit record.
+     */
+    void addRows(TableDefinition table, RowBatch rows);
+
+    /**
+     * Logs all rows or none, and completes when they are durable and visible. The result is the outcome of {@code header}, or
+     * that of an earlier attempt. A call that has logged nothing may be repeated with another header.
+     *
+     * @param requestId has the request's fingerprint; null if the client sent none
+     * @param header lacks the writes, the tenant, and the part of its identity that {@code requestId} gives
+     */
+    CompletableFuture<CommitOutcome> commitChanges(@Nullable RequestId requestId, CommitRequest header);
+
+    /** Releases the rows. Call it only while no commit is running. */
+    @Override
+    void close();
+}
