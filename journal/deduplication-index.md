@@ -1,8 +1,5 @@
 # Dropping repeats at the stream's leader
 
-**Not in the product yet.** Commit 62a21129 has this design, and main's history keeps it without its changes. It was finished too late for
-the process tests and an independent check, so the shards' ledgers still drop repeats. Apply it with `git cherry-pick 62a21129`.
-
 ## Problem
 
 Each shard dropped repeats after the acknowledgement, from a ledger of its own. A write had no single outcome, ledgers expired at

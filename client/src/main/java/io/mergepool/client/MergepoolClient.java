@@ -139,18 +139,23 @@ public final class MergepoolClient implements AutoCloseable {
         }
         Flight.Ticket ticket = FlightMessages.createTicket(sql, Arrays.asList(parameters));
         return retries.runRequest(() -> mayWrite(sql), connection -> {
-            Metadata headers = BearerTokens.createHeaders(token);
+            Metadata headers = createAttemptHeaders();
             headers.put(PRODUCER_ID_HEADER, producerId);
             headers.put(BATCH_NUMBER_HEADER, Long.toString(batchNumber));
-            long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
-            headers.put(
-                    ATTEMPT_NUMBER_HEADER,
-                    Long.toString(LAST_ATTEMPT_NUMBER.updateAndGet(last -> Math.max(last + 1, nowMicros))));
             return new QueryResult(
                     BlockingCall.start(
                             connection, FlightServiceGrpc.getDoGetMethod(), headers, List.of(ticket), responseTimeout),
                     getAllocator());
         });
+    }
+
+    private Metadata createAttemptHeaders() {
+        Metadata headers = BearerTokens.createHeaders(token);
+        long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+        headers.put(
+                ATTEMPT_NUMBER_HEADER,
+                Long.toString(LAST_ATTEMPT_NUMBER.updateAndGet(last -> Math.max(last + 1, nowMicros))));
+        return headers;
     }
 
     /** Returns true for every statement that is not a query, and for a few queries. */
@@ -268,7 +273,8 @@ public final class MergepoolClient implements AutoCloseable {
 
     void sendIngestMessages(List<Flight.FlightData> messages) {
         retries.runRequest(() -> true, connection -> {
-            startCall(connection, BUFFERED_PUT_METHOD, messages).readLastResponse();
+            BlockingCall.start(connection, BUFFERED_PUT_METHOD, createAttemptHeaders(), messages, responseTimeout)
+                    .readLastResponse();
             return true;
         });
     }

@@ -45,8 +45,6 @@ public final class ClientPinger extends Http2FrameListenerDecorator {
     private final Map<Long, CompletableFuture<Void>> acknowledgementsByPayload = new ConcurrentHashMap<>();
 
     private @Nullable TimedPing recentPing;
-    private long pingedVersion = -1;
-    private CompletableFuture<Void> versionPing = CompletableFuture.completedFuture(null);
 
     private ClientPinger(Http2ConnectionHandler handler, ChannelHandlerContext context) {
         super(handler.decoder().frameListener());
@@ -94,15 +92,6 @@ public final class ClientPinger extends Http2FrameListenerDecorator {
                     throw new MergepoolException(
                             ErrorCode.UNAVAILABLE, "The client did not acknowledge an HTTP/2 PING", error);
                 });
-    }
-
-    /** Like {@link #sendPing}, but returns the PING of an earlier call with the same or a higher {@code version}. */
-    public synchronized CompletableFuture<Void> sendPingOnce(long version) {
-        if (version > pingedVersion || versionPing.isCompletedExceptionally()) {
-            pingedVersion = Math.max(pingedVersion, version);
-            versionPing = sendPing();
-        }
-        return versionPing;
     }
 
     /** Like {@link #sendPing}, but shares a PING younger than {@code maxAge}. Returns a {@link System#nanoTime} before it was sent. */

@@ -11,6 +11,8 @@ import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.vector.BytesVector;
+import io.mergepool.protocol.CommitOutcome;
+import io.mergepool.protocol.CommitRecord;
 import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ScanRequest;
@@ -82,11 +84,6 @@ final class InMemoryWarehouse implements Warehouse {
             @Override
             public Warehouse getWarehouse() {
                 return InMemoryWarehouse.this;
-            }
-
-            @Override
-            public long getCatalogVersion() {
-                return 0;
             }
 
             @Override
@@ -309,5 +306,29 @@ final class InMemoryWarehouse implements Warehouse {
                 || request.getKeyRangesList().stream()
                         .anyMatch(range -> order.compare(range.getStart(), key) <= 0
                                 && (range.getEnd().isEmpty() || order.compare(key, range.getEnd()) < 0));
+    }
+
+    @Override
+    public CompletableFuture<CommitOutcome> commitRows(
+            TableDefinition table, RowBatch rows, RequestId requestId, CommitRecord header) {
+        return rows.rowCount() == 0
+                ? commitHeader(requestId, header)
+                : write(table, rows, requestId).thenApply(_ -> header.getOutcome());
+    }
+
+    /** No attempt is late here. */
+    @Override
+    public CompletableFuture<CommitOutcome> commitHeader(RequestId requestId, CommitRecord header) {
+        return CompletableFuture.completedFuture(header.getOutcome());
+    }
+
+    @Override
+    public boolean mayHaveLegacyStatements() {
+        return false;
+    }
+
+    @Override
+    public CompletableFuture<OptionalLong> findLastInsertNumber(String tableName, String producerId) {
+        throw new UnsupportedOperationException();
     }
 }

@@ -16,7 +16,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.apache.arrow.flight.CallOption;
 import org.apache.arrow.flight.FlightCallHeaders;
@@ -47,6 +49,7 @@ class LateAttemptTest {
     private MergepoolClient client;
     private LateResetProxy proxy;
     private FlightSqlClient flightClient;
+    private String token;
     private CallOption headers;
     private CallOption headersWithoutId;
 
@@ -54,18 +57,25 @@ class LateAttemptTest {
     void startGroup(@TempDir Path directory) throws IOException {
         group = new TestGroup(directory);
         StorageNode node = group.startNode("a");
-        String token = group.createTenant("shop");
+        token = group.createTenant("shop");
         client = group.connect(node, token);
         proxy = new LateResetProxy(GrpcChannels.parseAddress(node.getAddress()).getPort());
         flightClient = new FlightSqlClient(
                 FlightClient.builder(client.getAllocator(), Location.forGrpcInsecure("127.0.0.1", proxy.getPort()))
                         .build());
+        headers = new HeaderCallOption(createHeaders());
         FlightCallHeaders values = new FlightCallHeaders();
         values.insert("authorization", "Bearer " + token);
         headersWithoutId = new HeaderCallOption(values);
+    }
+
+    private FlightCallHeaders createHeaders() {
+        FlightCallHeaders values = new FlightCallHeaders();
+        values.insert("authorization", "Bearer " + token);
+
         values.insert("producer_id", "p");
         values.insert("batch_number", "1");
-        headers = new HeaderCallOption(values);
+        return values;
     }
 
     @AfterEach
@@ -149,21 +159,50 @@ class LateAttemptTest {
                 () -> flightClient.executeUpdate("INSERT INTO t SELECT count(*) + 1 FROM t", headersWithoutId));
     }
 
+    private long ingestRow(CallOption options) {
+        IntVector keys = new IntVector("k", client.getAllocator());
+        keys.setSafe(0, 1);
+        keys.setValueCount(1);
+        try (VectorSchemaRoot rows = VectorSchemaRoot.of(keys)) {
+            return flightClient.executeIngest(
+                    rows,
+                    new FlightSqlClient.ExecuteIngestOptions(
+                            "t", TableDefinitionOptions.getDefaultInstance(), null, null, null),
+                    options);
+        }
+    }
+
+    @DetectsRemoval({SafetyRule.FINAL_ERROR_OF_BLIND_WRITE_IS_LOGGED, SafetyRule.LEADER_REPORTS_FAILED_ATTEMPTS})
+    void finalErrorEndsIngestWithLowerAttemptNumber() {
+        assertOnlyLaterAttemptApplies(this::ingestRow);
+    }
+
+    @Test
+    void finalErrorEndsInsertWithLowerAttemptNumber() {
+        assertOnlyLaterAttemptApplies(options -> flightClient.executeUpdate("INSERT INTO t VALUES (1)", options));
+    }
+
+    private void assertOnlyLaterAttemptApplies(ToLongFunction<CallOption> request) {
+        LongFunction<LongSupplier> attempts = attemptNumber -> {
+            FlightCallHeaders values = createHeaders();
+            values.insert("attempt_number", Long.toString(Long.MAX_VALUE - 10 + attemptNumber));
+            return () -> request.applyAsLong(new HeaderCallOption(values));
+        };
+        assertStatus(FlightStatusCode.NOT_FOUND, attempts.apply(4));
+        assertStatus(FlightStatusCode.NOT_FOUND, attempts.apply(2));
+        client.execute("CREATE TABLE t (k INT PRIMARY KEY)");
+
+        assertStatus(FlightStatusCode.INVALID_ARGUMENT, attempts.apply(1));
+        assertStatus(FlightStatusCode.INVALID_ARGUMENT, attempts.apply(3));
+
+        assertThat(client.queryRows("SELECT k FROM t")).isEmpty();
+        assertThat(attempts.apply(5).getAsLong()).isOne();
+        assertThat(client.queryRows("SELECT k FROM t")).containsExactly(List.of(1));
+    }
+
     @Test
     void cancelledIngestChangesNothing() throws Exception {
-        LongSupplier attempt = () -> {
-            IntVector keys = new IntVector("k", client.getAllocator());
-            keys.setSafe(0, 1);
-            keys.setValueCount(1);
-            try (VectorSchemaRoot rows = VectorSchemaRoot.of(keys)) {
-                return flightClient.executeIngest(
-                        rows,
-                        new FlightSqlClient.ExecuteIngestOptions(
-                                "t", TableDefinitionOptions.getDefaultInstance(), null, null, null),
-                        headers);
-            }
-        };
-        // The connection has had a PING under an earlier catalog.
+        LongSupplier attempt = () -> ingestRow(headers);
         client.execute("CREATE TABLE t (k INT PRIMARY KEY)");
         assertThat(attempt.getAsLong()).isOne();
         client.execute("DROP TABLE t");

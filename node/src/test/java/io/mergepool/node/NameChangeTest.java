@@ -203,8 +203,8 @@ class NameChangeTest {
                 "UPDATE t SET n = 1 FROM s WHERE c IS NULL",
                 "UPDATE t SET n = (SELECT count(*) FROM t u WHERE u.c IS NULL)",
                 "DELETE FROM t WHERE EXISTS (SELECT 1 FROM (SELECT * FROM t) u WHERE u.k = t.k AND u.c IS NULL)",
-                "INSERT INTO t VALUES (2, 2, 2)",
-                "INSERT INTO t (k, c) VALUES (2, 2)",
+                "INSERT INTO t VALUES (2, 2, (SELECT 2))",
+                "INSERT INTO t (k, c) VALUES (2, (SELECT 2))",
                 "INSERT INTO t (k, n) SELECT k + 1, c FROM t")) {
             group.runBeforeNextStatementRecord(() -> {
                 second.execute("ALTER TABLE t DROP COLUMN c");

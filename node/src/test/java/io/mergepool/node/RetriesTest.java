@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -78,6 +79,33 @@ class RetriesTest {
             assertThat(client.executeWithId("p", 1, sql)).isEqualTo(changedCount);
             assertTotals(rowCount, sum);
         }
+    }
+
+    @Test
+    void repeatOfConstantInsertKeepsItsTimeAndOutlivesItsTable() {
+        String create = "CREATE TABLE u (k BIGINT PRIMARY KEY, at TIMESTAMP)";
+        String insert = "INSERT INTO u VALUES (1, now()), (2, now())";
+        first.execute(create);
+        AtomicBoolean hasStatementRecord = new AtomicBoolean();
+        group.runBeforeNextStatementRecord(() -> hasStatementRecord.set(true));
+        assertThat(first.executeWithId("p", 7, insert)).isEqualTo(2);
+        assertThat(hasStatementRecord).isFalse();
+        List<List<Object>> rows = first.queryRows("SELECT * FROM u ORDER BY k");
+
+        assertThat(second.executeWithId("p", 7, insert)).isEqualTo(2);
+        first.execute("ALTER TABLE u RENAME TO v");
+        assertThat(second.executeWithId("p", 7, insert)).isEqualTo(2);
+        assertThat(first.queryRows("SELECT * FROM v ORDER BY k")).isEqualTo(rows);
+        assertThat(second.findLastBatchNumber("p", "v")).hasValue(7);
+
+        first.execute("DROP TABLE v");
+        assertThat(second.executeWithId("p", 7, insert)).isEqualTo(2);
+        first.execute(create);
+        assertThat(second.executeWithId("p", 7, insert)).isEqualTo(2);
+        assertThat(first.queryRows("SELECT * FROM u")).isEmpty();
+        assertThat(second.findLastBatchNumber("p")).hasValue(7);
+        assertThat(second.findLastBatchNumber("p", "U")).hasValue(7);
+        assertThat(second.findLastBatchNumber("p", "t")).isEmpty();
     }
 
     @Test

@@ -104,7 +104,7 @@ class StatementRecordsTest {
     void overlappingAttemptsWriteOneVersion() {
         client.execute(
                 "CREATE TABLE feed (k BIGINT PRIMARY KEY, at TIMESTAMP, writer VARCHAR) WITH (version_column = at)");
-        String sql = "INSERT INTO feed VALUES (1, now(), 'first')";
+        String sql = "INSERT INTO feed VALUES (1, now(), (SELECT 'first'))";
         group.runBeforeNextStatementRecord(() -> {
             client.executeWithId("p", 1, sql);
             client.execute("INSERT INTO feed SELECT k, at, 'second' FROM feed");

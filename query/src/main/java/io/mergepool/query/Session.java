@@ -13,6 +13,7 @@ import io.mergepool.query.plan.PlanNode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,15 +33,19 @@ public record Session(
 
     /** Calls {@link Warehouse#write}, and reserves the encoded rows and their copy in the messages to other nodes. */
     public CompletableFuture<Void> writeRows(TableDefinition table, RowBatch rows, @Nullable RequestId requestId) {
+        return writeWithMemory(rows, () -> warehouse.write(table, rows, requestId));
+    }
+
+    /** Reserves the copies of {@code rows} until the result of {@code write} completes. */
+    public <T extends @Nullable Object> CompletableFuture<T> writeWithMemory(
+            RowBatch rows, Supplier<CompletableFuture<T>> write) {
         long sizeBytes = RowBatches.estimateSizeBytes(rows);
         List<MemoryReservation> copies =
                 List.of(createReservation(MemoryUse.INGEST), createReservation(MemoryUse.NETWORK));
         try {
             copies.getFirst().reserveBytes(sizeBytes);
             copies.getLast().reserveBytes(Math.max(0, sizeBytes - FLOW_CONTROL_WINDOW_BYTES));
-            return warehouse
-                    .write(table, rows, requestId)
-                    .whenComplete((_, _) -> copies.forEach(MemoryReservation::close));
+            return write.get().whenComplete((_, _) -> copies.forEach(MemoryReservation::close));
         } catch (RuntimeException error) {
             copies.forEach(MemoryReservation::close);
             throw error;

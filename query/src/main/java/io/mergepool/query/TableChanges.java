@@ -3,6 +3,8 @@ package io.mergepool.query;
 import com.google.protobuf.ByteString;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.protocol.CommitOutcome;
+import io.mergepool.protocol.CommitRecord;
 import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.TableAlteration;
@@ -67,6 +69,23 @@ public interface TableChanges {
     CompletableFuture<Void> write(TableDefinition table, RowBatch rows, @Nullable RequestId requestId);
 
     /**
+     * Like {@link #write}, for a whole request of a client. Returns the outcome of {@code header}, or else that of an earlier attempt.
+     *
+     * @param header lacks the tenant, and the part of its request that {@code requestId} gives
+     */
+    CompletableFuture<CommitOutcome> commitRows(
+            TableDefinition table, RowBatch rows, RequestId requestId, CommitRecord header);
+
+    /** Like {@link #commitRows}, without a table. */
+    CompletableFuture<CommitOutcome> commitHeader(RequestId requestId, CommitRecord header);
+
+    /** Returns whether an INSERT of constants may have an unexpired statement record from before format version 4. */
+    boolean mayHaveLegacyStatements();
+
+    /** Returns the highest batch number of the producer's INSERT statements of constants. An empty {@code tableName} stands for all. */
+    CompletableFuture<OptionalLong> findLastInsertNumber(String tableName, String producerId);
+
+    /**
      * Changes nothing. Fails with RETRY_LATER if a shard would now refuse a write, and with the statement's error if
      * its mutation, which may be empty, is invalid for a row. A shard that has applied {@code requestId} passes.
      *
@@ -91,7 +110,7 @@ public interface TableChanges {
     CompletableFuture<Map<Integer, ShardOutcome>> findOutcomes(
             TableDefinition table, Set<Integer> shardIndexes, RequestId requestId);
 
-    /** Returns the highest batch number of {@code producerId} that any shard has applied. */
+    /** Returns the highest batch number of {@code producerId} in the changes of {@code table}. */
     CompletableFuture<OptionalLong> findLastBatchNumber(TableDefinition table, String producerId);
 
     /** Returns by shard index a sequence that covers the acknowledged writes, and no write that a later query lacks. */

@@ -12,9 +12,6 @@ public interface TenantAccess {
     /** Returns a warehouse whose lookups and changes fail with UNAUTHENTICATED once the token is revoked. */
     Warehouse getWarehouse();
 
-    /** Returns the version of this node's copy of the catalog. Does not block. */
-    long getCatalogVersion();
-
     /** Throws UNAUTHENTICATED if the token is revoked. Does not block. */
     void checkToken();
 

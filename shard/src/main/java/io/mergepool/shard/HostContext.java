@@ -50,7 +50,7 @@ public final class HostContext {
         this.serialBackground = MoreExecutors.newSequentialExecutor(environment.background());
         this.store = new RetryingStore(environment.store(), loop, environment.random());
         this.metrics = new HostMetrics(environment.meterRegistry());
-        this.ledgerBlocks = new LedgerBlockCache(environment.store(), environment.memory());
+        this.ledgerBlocks = new LedgerBlockCache(environment.memory());
         this.nodeId = configuration.nodeName() + "-"
                 + HexFormat.of().toHexDigits(environment.random().nextLong());
     }

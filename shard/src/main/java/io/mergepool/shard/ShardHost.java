@@ -5,6 +5,7 @@ import io.mergepool.protocol.AttemptGrant;
 import io.mergepool.protocol.BeginAttemptRequest;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRequest;
+import io.mergepool.protocol.IndexQuery;
 import io.mergepool.protocol.JobDelay;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
@@ -116,6 +117,9 @@ public interface ShardHost {
      */
     CompletableFuture<CommitOutcome> commitRecord(
             int streamIndex, CommitRequest request, CommitSender.RetryCheck retryCheck);
+
+    /** Asks the leader of a stream for a value of its deduplication index. Returns -1 if there is none. */
+    CompletableFuture<Long> queryIndex(int streamIndex, IndexQuery query);
 
     /**
      * Applies the next part of an UPDATE or DELETE atomically. The caller repeats the request until the outcome is complete.

@@ -8,6 +8,7 @@ import io.mergepool.protocol.AttemptGrant;
 import io.mergepool.protocol.BeginAttemptRequest;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRequest;
+import io.mergepool.protocol.IndexQuery;
 import io.mergepool.protocol.JobDelay;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
@@ -285,6 +286,11 @@ public final class StorageShardHost implements ShardHost {
     public CompletableFuture<CommitOutcome> commitRecord(
             int streamIndex, CommitRequest request, CommitSender.RetryCheck retryCheck) {
         return shards.log.commitRecord(streamIndex, request, retryCheck);
+    }
+
+    @Override
+    public CompletableFuture<Long> queryIndex(int streamIndex, IndexQuery query) {
+        return shards.log.queryIndex(streamIndex, query);
     }
 
     @Override

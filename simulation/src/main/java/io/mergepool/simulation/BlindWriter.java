@@ -71,13 +71,22 @@ final class BlindWriter {
     CompletableFuture<CommitOutcome> commitRows(
             Map<ShardId, byte[]> rowsByShard, @Nullable RequestId requestId, Duration timeout) {
         long deadlineNanos = cluster.simulator.loop.getNanoTime() + timeout.toNanos();
-        return host.commitRecord(
-                cluster.homeStreams.applyAsInt(rowsByShard.keySet().iterator().next()),
-                createRequest(rowsByShard, requestId),
-                _ -> {
+        int streamIndex =
+                cluster.homeStreams.applyAsInt(rowsByShard.keySet().iterator().next());
+        CommitRequest request = createRequest(rowsByShard, requestId);
+        if (cluster.streamIndexesByRecord.getOrDefault(request.getRecord(), streamIndex) != streamIndex) {
+            // Only a write of format version 3 can precede a change of stream. Its shard's ledger would drop this
+            // repeat.
+            return CompletableFuture.completedFuture(request.getRecord().getOutcome());
+        }
+        return host.commitRecord(streamIndex, request, _ -> {
                     if (cluster.simulator.loop.getNanoTime() >= deadlineNanos) {
                         throw new MergepoolException(ErrorCode.UNAVAILABLE, "The write timed out: timeout=" + timeout);
                     }
+                })
+                .thenApply(outcome -> {
+                    cluster.streamIndexesByRecord.putIfAbsent(request.getRecord(), streamIndex);
+                    return outcome;
                 });
     }
 

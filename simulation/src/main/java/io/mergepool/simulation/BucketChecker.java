@@ -5,6 +5,7 @@ import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.DeltaFile;
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
+import io.mergepool.protocol.IndexCheckpoint;
 import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.protocol.LogSlot;
 import io.mergepool.protocol.Manifest;
@@ -28,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Follows every change to the bucket and checks the invariants of manifests, installs and deletions. */
 final class BucketChecker implements SimulatedBucket.Listener {
@@ -248,19 +250,40 @@ final class BucketChecker implements SimulatedBucket.Listener {
         }
     }
 
-    /** An idle log stream keeps its record and one checkpoint without rows. */
+    /** An idle log stream keeps its record, one checkpoint without rows, and the index that this names. */
     private boolean isStreamState(String key) {
         if (!key.contains("/wal/") || key.endsWith("/leader")) {
             return key.endsWith("/leader");
         }
-        String recordKey = key.replaceFirst("/(slots|copies)/.*", "/leader");
+        String recordKey = key.replaceFirst("/(slots|copies|index)/.*", "/leader");
         long startSlot = StoredMessages.decodeMessage(
                         recordKey, bucket.readObject(recordKey).orElseThrow(), StreamRecord.parser())
                 .getStartSlot();
+        if (key.contains("/index/")) {
+            return bucket.listKeys(key.replaceFirst("/index/.*", "/slots/")).stream()
+                    .filter(slotKey -> BucketLayout.parseSlot(slotKey) == startSlot)
+                    .anyMatch(slotKey -> listIndexNames(slotKey).contains(key.replaceFirst("\\.copy$", "")));
+        }
         return key.endsWith(HexFormat.of().toHexDigits(startSlot))
                 && StoredMessages.decodeMessage(key, bucket.readObject(key).orElseThrow(), LogSlot.parser())
                                 .getSectionsCount()
                         == 0;
+    }
+
+    private List<String> listIndexNames(String slotKey) {
+        String name = StoredMessages.decodeMessage(
+                        slotKey, bucket.readObject(slotKey).orElseThrow(), LogSlot.parser())
+                .getCheckpoint()
+                .getIndexName();
+        // The object is gone if a later checkpoint of the log is committed.
+        return bucket.readObject(name).isEmpty()
+                ? List.of()
+                : Stream.concat(
+                                Stream.of(name),
+                                LedgerStates.listRunNames(StoredMessages.decodeMessage(
+                                                name, bucket.readObject(name).orElseThrow(), IndexCheckpoint.parser()))
+                                        .stream())
+                        .toList();
     }
 
     /** Returns the objects other than live files, manifests, their version records, leases, fences and statement records. */

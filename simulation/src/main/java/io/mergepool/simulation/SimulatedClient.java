@@ -112,7 +112,7 @@ final class SimulatedClient implements Client {
             batchNumber = 0;
         }
         RequestId requestId = RequestId.newBuilder()
-                .setProducerId("producer-" + writerIndex)
+                .setProducerId("producer-" + reference.id.getShardIndex() + "-" + writerIndex)
                 .setBatchNumber(++batchNumber)
                 .setFingerprint(++requestCount)
                 .build();

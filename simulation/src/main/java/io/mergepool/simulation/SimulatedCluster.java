@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.grpc.stub.StreamObserver;
 import io.mergepool.memory.MemoryManager;
+import io.mergepool.protocol.CommitRecord;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.scheduler.Scheduler;
 import io.mergepool.scheduler.SchedulerConfig;
@@ -12,6 +13,7 @@ import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.ShardHostConfiguration;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,6 +44,9 @@ final class SimulatedCluster {
 
     /** Applies to later claims. After a change, shards are in another stream, as after an upgrade from format version 3. */
     ToIntFunction<ShardId> homeStreams = _ -> 0;
+
+    /** For each acknowledged blind write, the stream that first acknowledged it. */
+    final Map<CommitRecord, Integer> streamIndexesByRecord = new HashMap<>();
 
     private final Function<String, ShardHostConfiguration> configurationFactory;
     private final Map<String, SimulatedNode> nodesByName = new TreeMap<>();

@@ -11,6 +11,8 @@ import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.key.KeyCodec;
+import io.mergepool.protocol.CommitOutcome;
+import io.mergepool.protocol.CommitRecord;
 import io.mergepool.protocol.MutationMessage;
 import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
@@ -285,6 +287,27 @@ record SimulatedWarehouse(SimulatedCluster cluster, Coroutine coroutine, Supplie
 
     @Override
     public CompletableFuture<OptionalLong> findLastBatchNumber(TableDefinition table, String producerId) {
+        throw createUnsupportedError();
+    }
+
+    @Override
+    public CompletableFuture<CommitOutcome> commitRows(
+            TableDefinition table, RowBatch rows, RequestId requestId, CommitRecord header) {
+        throw createUnsupportedError();
+    }
+
+    @Override
+    public CompletableFuture<CommitOutcome> commitHeader(RequestId requestId, CommitRecord header) {
+        throw createUnsupportedError();
+    }
+
+    @Override
+    public boolean mayHaveLegacyStatements() {
+        throw createUnsupportedError();
+    }
+
+    @Override
+    public CompletableFuture<OptionalLong> findLastInsertNumber(String tableName, String producerId) {
         throw createUnsupportedError();
     }
 }

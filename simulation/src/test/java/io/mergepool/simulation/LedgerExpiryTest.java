@@ -18,9 +18,10 @@ import io.mergepool.store.StoredMessages;
 import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-/** The ledger of a shard without other writes. */
+/** The request ids of a stream and a shard without other writes. */
 class LedgerExpiryTest {
     private static final Duration RETENTION = Duration.ofSeconds(250);
 
@@ -48,8 +49,8 @@ class LedgerExpiryTest {
 
     @Test
     void replayAfterTheExpiryAppliesNoDroppedDuplicate() {
-        writeRow("weekly", 1);
-        script.deleteRows(1);
+        recordInShardLedger("weekly");
+        script.restartOwner();
         simulator.advanceTime(Duration.ofSeconds(20));
         appendRowDirectly("weekly", 1);
         simulator.advanceTime(RETENTION.multipliedBy(2));
@@ -89,16 +90,21 @@ class LedgerExpiryTest {
         writeRow("nightly", 1);
         assertThat(script.queryRows()).isEmpty();
         simulator.advanceTime(Duration.ofSeconds(30));
-        writeRow("nightly", 1);
+        // The leader has indexed the repeat. Format version 1 would drop this number with any content.
+        script.writeRows(
+                script.createUpserts(1, 1),
+                createRequestId("nightly", 1).toBuilder().setFingerprint(1).build());
         assertThat(script.queryRows()).containsOnlyKeys(1L);
     }
 
     @Test
     void namesADamagedRunUntilItIsRestored() {
         for (int index = 0; index < 5; index++) {
-            writeRow("producer-" + index, 1);
+            recordInShardLedger("producer-" + index);
         }
+        script.upsertRows(1, 1);
         script.requestCompaction(false);
+        script.restartOwner();
         String name = script.getManifest().getLedger().getProducerRuns(0).getName();
         byte[] content = script.cluster.bucket.readObject(name).orElseThrow();
         script.putObject(name, new byte[content.length]);
@@ -120,6 +126,15 @@ class LedgerExpiryTest {
             var _ = script.owner.acquireShard(SHARD);
             simulator.advanceTime(Duration.ofSeconds(1));
         }
+    }
+
+    /** A statement leaves the same entry as a blind write of format version 3 did. */
+    private void recordInShardLedger(String producerId) {
+        simulator.waitForResult(script.owner.host.mutate(
+                SHARD,
+                script.cluster.table.createMutation(_ -> false, Optional::of),
+                false,
+                createRequestId(producerId, 1)));
     }
 
     private void writeRow(String producerId, long rowId) {

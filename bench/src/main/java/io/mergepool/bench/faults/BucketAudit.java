@@ -1,16 +1,21 @@
 package io.mergepool.bench.faults;
 
 import com.google.common.collect.Streams;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
 import io.mergepool.bench.run.Failures;
 import io.mergepool.bench.run.RunContext;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.cluster.LocalCluster;
 import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.FileMetadata;
+import io.mergepool.protocol.IndexCheckpoint;
+import io.mergepool.protocol.LedgerRun;
 import io.mergepool.protocol.LogSlot;
 import io.mergepool.protocol.StoreLocation;
 import io.mergepool.protocol.StreamRecord;
 import io.mergepool.protocol.TableReference;
+import io.mergepool.protocol.TenantLedger;
 import io.mergepool.protocol.WalObject;
 import io.mergepool.store.ObjectStore;
 import io.mergepool.store.S3ObjectStore;
@@ -19,6 +24,7 @@ import io.mergepool.store.StoredMessages;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -87,23 +93,45 @@ public final class BucketAudit {
                 .toList();
     }
 
-    /** An idle log stream keeps its record and one checkpoint without rows, in the record's start slot and its copy. */
+    /** An idle log stream keeps its record, one checkpoint without rows in the record's start slot and its copy, and its index. */
     private static boolean isStreamState(ObjectStore store, String key) {
+        if (key.contains("/index/")) {
+            return listIndexNames(store, key.substring(0, key.lastIndexOf("index/")))
+                    .contains(key.replaceFirst("\\.copy$", ""));
+        }
         String recordKey = key.replaceFirst("/(slots|copies)/[^/]*$", "/leader");
         if (recordKey.equals(key)) {
             return key.endsWith("/leader");
         }
-        boolean isStartSlot = store.get(recordKey)
-                .join()
-                .map(object -> StoredMessages.decodeMessage(recordKey, object.body(), StreamRecord.parser()))
+        boolean isStartSlot = readMessage(store, recordKey, StreamRecord.parser())
                 .filter(stream -> key.endsWith(HexFormat.of().toHexDigits(stream.getStartSlot())))
                 .isPresent();
         return isStartSlot
-                && store.get(key)
-                        .join()
-                        .map(object -> StoredMessages.decodeMessage(key, object.body(), LogSlot.parser())
-                                        .getSectionsCount()
-                                == 0)
+                && readMessage(store, key, LogSlot.parser())
+                        .map(slot -> slot.getSectionsCount() == 0)
                         .orElse(true);
+    }
+
+    /** Returns the index checkpoint that the first slot of a stream names, and its runs. */
+    private static Set<String> listIndexNames(ObjectStore store, String streamPrefix) {
+        return store.list(streamPrefix + "slots/").join().stream()
+                .filter(slot -> slot.sizeBytes() != FENCE_BYTES)
+                .limit(1)
+                .flatMap(slot -> readMessage(store, slot.key(), LogSlot.parser()).stream())
+                .map(slot -> slot.getCheckpoint().getIndexName())
+                .filter(name -> !name.isEmpty())
+                .flatMap(name -> Stream.concat(
+                        Stream.of(name),
+                        readMessage(store, name, IndexCheckpoint.parser()).stream()
+                                .flatMap(checkpoint -> checkpoint.getLedgersList().stream())
+                                .map(TenantLedger::getState)
+                                .flatMap(state -> Stream.concat(
+                                        state.getRequestRunsList().stream(), state.getProducerRunsList().stream()))
+                                .map(LedgerRun::getName)))
+                .collect(Collectors.toSet());
+    }
+
+    private static <T extends MessageLite> Optional<T> readMessage(ObjectStore store, String key, Parser<T> parser) {
+        return store.get(key).join().map(object -> StoredMessages.decodeMessage(key, object.body(), parser));
     }
 }

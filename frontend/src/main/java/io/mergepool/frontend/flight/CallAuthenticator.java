@@ -17,7 +17,9 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.ValueLimits;
+import io.mergepool.frontend.statement.WriteAttempt;
 import io.mergepool.protocol.RequestId;
+import io.mergepool.query.Session;
 import io.mergepool.query.TenantAccess;
 import io.mergepool.query.Warehouse;
 import java.util.Map;
@@ -48,17 +50,15 @@ public final class CallAuthenticator implements ServerInterceptor {
             return pinger.map(ClientPinger::sendPing).orElseGet(() -> CompletableFuture.completedFuture(null));
         }
 
-        /** Like {@link #readCancellations}, for the time at which this node read its current catalog. */
-        CompletableFuture<Void> readCancellationsBeforeCatalog() {
-            return pinger.map(connection -> connection.sendPingOnce(access.getCatalogVersion()))
-                    .orElseGet(() -> CompletableFuture.completedFuture(null));
+        WriteAttempt createWriteAttempt(Session session, RequestId requestId, String tableName) {
+            return new WriteAttempt(session, requestId, tableName, findAttemptNumber(), this::readCancellations);
         }
 
         String tenantName() {
             return access.getTenantName();
         }
 
-        /** Returns the number by which the client orders the attempts of a statement. */
+        /** Returns the number by which the client orders the attempts of a request. */
         OptionalLong findAttemptNumber() {
             String text = headers.get(ATTEMPT_NUMBER_KEY);
             if (text == null) {

@@ -1,6 +1,7 @@
 package io.mergepool.frontend.flight;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
 import io.grpc.Context;
@@ -34,7 +35,6 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.arrow.flight.impl.Flight;
 import org.apache.arrow.flight.impl.FlightServiceGrpc;
@@ -303,8 +303,9 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
                         .orElseThrow(() -> SqlErrors.createTableNotFound(tableName)));
         ProducerNumbers statementNumbers =
                 getUpdateServices().store().readProducerNumbers(session.tenantName(), producer.getProducerId());
-        return LongStream.concat(
+        return Streams.concat(
                         statementNumbers.findLastBatchNumber(tableName).stream(),
+                        session.warehouse().findLastInsertNumber(tableName, producer.getProducerId()).join().stream(),
                         tables.stream()
                                 .flatMapToLong(
                                         table -> session

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
-import io.grpc.Context;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
@@ -21,9 +20,9 @@ import io.mergepool.frontend.arrow.ArrowStreamDecoder;
 import io.mergepool.frontend.statement.BatchBuffer;
 import io.mergepool.frontend.statement.IngestWriter;
 import io.mergepool.frontend.statement.ProducerPool;
+import io.mergepool.frontend.statement.WriteAttempt;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
-import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.Session;
 import io.mergepool.query.TableDefinition;
@@ -50,12 +49,11 @@ final class IngestHandler implements PutHandler {
     private static final long MAX_RETAINED_SOURCE_BYTES = 16 << 20;
 
     private final Session session;
-    private final CallAuthenticator.Caller caller;
     private final TableDefinition table;
     private final ProducerPool producers;
     private final IngestWriter writer;
     private final CommandStatementIngest command;
-    private final @Nullable RequestId requestId;
+    private final @Nullable WriteAttempt attempt;
 
     /** The rows as received, for another attempt if a name changes its meaning meanwhile. */
     private final BatchBuffer receivedBatches;
@@ -70,17 +68,13 @@ final class IngestHandler implements PutHandler {
     private boolean hasAllBatches = true;
 
     IngestHandler(
-            Session session,
-            CallAuthenticator.Caller caller,
-            ProducerPool producers,
-            CommandStatementIngest command,
-            @Nullable RequestId requestId) {
+            Session session, ProducerPool producers, CommandStatementIngest command, @Nullable WriteAttempt attempt) {
+
         checkCommand(command);
         this.session = session;
-        this.caller = caller;
         this.producers = producers;
         this.command = command;
-        this.requestId = requestId;
+        this.attempt = attempt;
         this.table = session.warehouse()
                 .findTable(session.tenantName(), command.getTable())
                 .orElseThrow(() -> new MergepoolException(
@@ -95,7 +89,7 @@ final class IngestHandler implements PutHandler {
         if (ifExists == TableExistsOption.TABLE_EXISTS_OPTION_REPLACE) {
             throw createUnsupported("Ingest in replace mode");
         }
-        this.writer = new IngestWriter(session, producers, table, requestId);
+        this.writer = new IngestWriter(session, producers, table, attempt);
         this.sourceMemory = session.createReservation(MemoryUse.INGEST);
         this.receivedBatches = new BatchBuffer(sourceMemory.createChild());
     }
@@ -265,7 +259,7 @@ final class IngestHandler implements PutHandler {
         DoPutUpdateResult result = DoPutUpdateResult.newBuilder()
                 .setRecordCount(writer.getRowCount())
                 .build();
-        return writeUnlessAbandoned()
+        return writer.writePendingBatches()
                 .thenApply(_ -> result)
                 .exceptionallyCompose(error -> MergepoolException.hasCode(error, ErrorCode.NOT_FOUND) && hasAllBatches
                         // Asynchronous, because the catalog may block and this may be the thread of an event loop.
@@ -273,28 +267,8 @@ final class IngestHandler implements PutHandler {
                         : CompletableFuture.failedFuture(error));
     }
 
-    /**
-     * The client may have cancelled this attempt and got a final error from a later one. Only a change of the catalog ends the
-     * cause of such an error, so the cancellation is older than the catalog under which this attempt is valid.
-     */
-    private CompletableFuture<Void> writeUnlessAbandoned() {
-        if (requestId == null) {
-            return writer.writePendingBatches();
-        }
-        CompletableFuture<Void> cancellations = caller.readCancellationsBeforeCatalog();
-        return cancellations.thenComposeAsync(
-                _ -> {
-                    session.checkNotCancelled();
-                    return writer.writePendingBatches();
-                },
-                // A large batch must not be encoded on the connection's thread.
-                cancellations.isDone()
-                        ? Runnable::run
-                        : Context.current().fixedContextExecutor(Thread::startVirtualThread));
-    }
-
     private CompletableFuture<DoPutUpdateResult> retryOnNewTable(Throwable error) {
-        IngestHandler retry = new IngestHandler(session, caller, producers, command, requestId);
+        IngestHandler retry = new IngestHandler(session, producers, command, attempt);
         return CompletableFuture.completedFuture(retry)
                 .thenCompose(_ -> {
                     if (retry.table.equals(table)) {

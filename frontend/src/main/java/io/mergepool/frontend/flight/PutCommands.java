@@ -7,8 +7,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.mergepool.frontend.arrow.ArrowStreamDecoder;
 import io.mergepool.frontend.statement.UpdateServices;
+import io.mergepool.frontend.statement.WriteAttempt;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
+import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.SqlRows;
 import io.mergepool.protocol.StatementHandle;
 import io.mergepool.query.Session;
@@ -19,8 +21,10 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandPreparedStatementQuery;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandPreparedStatementUpdate;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementIngest;
@@ -35,13 +39,17 @@ record PutCommands(
     /** A value takes up to three fields of the handle, which the client sends back. */
     private static final int MAX_BOUND_VALUE_COUNT = RequestParser.MAX_FIELD_COUNT / 4;
 
-    PutHandler createHandler(Any command) {
+    /** @param ingestListener receives the attempt of an ingest with a request id, before any check of its command */
+    PutHandler createHandler(Any command, Consumer<WriteAttempt> ingestListener) {
         ByteString body = command.getValue();
         return switch (FlightMessages.getTypeName(command)) {
             case "CommandStatementIngest" -> {
                 CommandStatementIngest ingest = FlightMessages.parseMessage(CommandStatementIngest.parser(), body);
-                yield new IngestHandler(
-                        session, caller, services.producers(), ingest, caller.findRequestId(ingest.getOptionsMap()));
+                RequestId requestId = caller.findRequestId(ingest.getOptionsMap());
+                WriteAttempt attempt =
+                        requestId == null ? null : caller.createWriteAttempt(session, requestId, ingest.getTable());
+                Optional.ofNullable(attempt).ifPresent(ingestListener);
+                yield new IngestHandler(session, services.producers(), ingest, attempt);
             }
             case "CommandStatementUpdate" -> {
                 CommandStatementUpdate update = FlightMessages.parseMessage(CommandStatementUpdate.parser(), body);

@@ -4,11 +4,14 @@ import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.frontend.arrow.ArrowStreamDecoder;
+import io.mergepool.frontend.statement.WriteAttempt;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongConsumer;
@@ -27,6 +30,7 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
     private final ServerCallStreamObserver<Flight.PutResult> responses;
     private final IdleStreamMonitor idleMonitor;
     private @Nullable PutHandler handler;
+    private @Nullable WriteAttempt ingestAttempt;
     private long idleStartNanos = System.nanoTime();
     private boolean isEnded;
 
@@ -51,7 +55,8 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
         runStep(() -> {
             commands.caller().access().checkToken();
             if (handler == null) {
-                handler = commands.createHandler(FlightMessages.parseCommand(message.getFlightDescriptor()));
+                handler = commands.createHandler(
+                        FlightMessages.parseCommand(message.getFlightDescriptor()), attempt -> ingestAttempt = attempt);
             }
             if (!handler.readsBatches()) {
                 // The Java client waits for the response to a plain update before it completes its stream.
@@ -137,7 +142,15 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
         if (handler != null) {
             handler.close();
         }
-        FlightRequestHandler.sendError(responses, handler == null ? error : handler.describeFailure(error));
+        Throwable failure = handler == null ? error : handler.describeFailure(error);
+        if (ingestAttempt == null || !WriteAttempt.endsOtherAttempts(GrpcErrors.toMergepoolException(failure))) {
+            FlightRequestHandler.sendError(responses, failure);
+            return;
+        }
+        var _ = CompletableFuture.completedFuture(ingestAttempt)
+                .thenCompose(WriteAttempt::commitIngestFailure)
+                .whenComplete((_, logError) ->
+                        FlightRequestHandler.sendError(responses, logError == null ? failure : logError));
     }
 
     private void endInput() {

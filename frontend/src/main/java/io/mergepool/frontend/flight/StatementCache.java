@@ -15,8 +15,10 @@ import io.mergepool.format.ColumnType;
 import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.frontend.arrow.ArrowResultEncoder;
 import io.mergepool.frontend.statement.BoundMutation;
+import io.mergepool.frontend.statement.ConstantInsert;
 import io.mergepool.frontend.statement.Fingerprints;
 import io.mergepool.frontend.statement.MutationCodec;
+import io.mergepool.frontend.statement.PlannedUpdate;
 import io.mergepool.frontend.statement.SessionCatalog;
 import io.mergepool.frontend.statement.UpdateEvaluator;
 import io.mergepool.frontend.statement.UpdateExecution;
@@ -41,6 +43,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -231,18 +234,40 @@ public final class StatementCache {
                 .runStatement(() -> startStatement(
                         session,
                         sql,
-                        () -> new UpdateExecution(
-                                        session,
-                                        services,
-                                        requestId == null
-                                                ? null
-                                                : Fingerprints.identifyStatement(
-                                                        requestId, sql, parameterRows, uint64Indexes),
-                                        CallAuthenticator.getCaller().findAttemptNumber(),
-                                        CallAuthenticator.getCaller()::readCancellations,
-                                        time -> new UpdateEvaluator(session, sql)
-                                                .toPlannedUpdate(planStatement(session, sql, parameterRows, time)))
-                                .executeUpdate()));
+                        () -> runUpdate(
+                                session,
+                                services,
+                                sql,
+                                parameterRows,
+                                requestId == null
+                                        ? null
+                                        : Fingerprints.identifyStatement(
+                                                requestId, sql, parameterRows, uint64Indexes))));
+    }
+
+    /** @param requestId has the statement's fingerprint */
+    private long runUpdate(
+            Session session,
+            UpdateServices services,
+            String sql,
+            List<@Nullable Object[]> parameterRows,
+            @Nullable RequestId requestId) {
+        CallAuthenticator.Caller caller = CallAuthenticator.getCaller();
+        Function<Instant, PlannedUpdate> planner = time ->
+                new UpdateEvaluator(session, sql).toPlannedUpdate(planStatement(session, sql, parameterRows, time));
+        OptionalLong rowCount = requestId == null
+                ? OptionalLong.empty()
+                : parseStatement(session, sql)
+                        .findConstantInsert()
+                        .map(insert -> new ConstantInsert(
+                                        caller.createWriteAttempt(session, requestId, insert.tableName()),
+                                        services.store(),
+                                        planner)
+                                .tryCommitInsert())
+                        .orElseGet(OptionalLong::empty);
+        return rowCount.orElseGet(() -> new UpdateExecution(
+                        session, services, requestId, caller.findAttemptNumber(), caller::readCancellations, planner)
+                .executeUpdate());
     }
 
     /** Rebuilds on a shard's owner the mutation that {@link UpdateEvaluator} encoded. */

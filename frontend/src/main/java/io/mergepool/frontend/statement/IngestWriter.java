@@ -2,22 +2,18 @@ package io.mergepool.frontend.statement;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
-import com.google.protobuf.ByteString;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
-import io.mergepool.protocol.RequestId;
 import io.mergepool.query.Session;
-import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.value.SqlErrors;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +26,7 @@ public final class IngestWriter implements AutoCloseable {
     private final Session session;
     private final ProducerPool producers;
     private final TableDefinition table;
-    private final @Nullable RequestId requestId;
+    private final @Nullable WriteAttempt attempt;
     private final MemoryReservation memory;
     private final FormerTypeHashes formerTypeHashes;
     private final BitSet usedColumnIndexes = new BitSet();
@@ -41,16 +37,17 @@ public final class IngestWriter implements AutoCloseable {
     private long sentRowCount;
     private long writtenRowCount;
 
-    public IngestWriter(Session session, ProducerPool producers, TableDefinition table, @Nullable RequestId requestId) {
+    public IngestWriter(
+            Session session, ProducerPool producers, TableDefinition table, @Nullable WriteAttempt attempt) {
         this.session = session;
         this.producers = producers;
         this.table = table;
-        this.requestId = requestId;
+        this.attempt = attempt;
         this.memory = session.memory().createReservation(session.tenantName(), MemoryUse.INGEST);
         this.pendingBatches = new BatchBuffer(memory.createChild());
         this.formerTypeHashes = new FormerTypeHashes(
                 table.schema().columns(),
-                requestId == null ? List.of() : session.warehouse().listFormerColumns(table));
+                attempt == null ? List.of() : session.warehouse().listFormerColumns(table));
     }
 
     /** Returns the number of rows added so far. */
@@ -74,12 +71,12 @@ public final class IngestWriter implements AutoCloseable {
         long sizeBytes = RowBatches.estimateSizeBytes(rows);
         long totalBytes = pendingBytes + sizeBytes;
         if (totalBytes > SqlLimits.MAX_WRITE_BYTES) {
-            if (requestId != null || sizeBytes > SqlLimits.MAX_WRITE_BYTES) {
+            if (attempt != null || sizeBytes > SqlLimits.MAX_WRITE_BYTES) {
                 throw createInvalidArgument(
                         "%s has at least %d bytes of rows; the limit is %d. Split it into smaller ones"
                                 .formatted(
-                                        requestId == null ? "A batch" : "A request with a producer_id",
-                                        requestId == null ? sizeBytes : totalBytes,
+                                        attempt == null ? "A batch" : "A request with a producer_id",
+                                        attempt == null ? sizeBytes : totalBytes,
                                         SqlLimits.MAX_WRITE_BYTES));
             }
             writePart();
@@ -98,24 +95,23 @@ public final class IngestWriter implements AutoCloseable {
         if (partApplier != null && !pendingBatches.isEmpty()) {
             writePart();
         }
+        TableDefinition usedTable = table.retainNames(usedColumnIndexes);
         if (pendingBatches.isEmpty()) {
-            return requestId == null ? CompletableFuture.completedFuture(null) : recordEmptyRequest(requestId);
+            return attempt == null
+                    ? CompletableFuture.completedFuture(null)
+                    : attempt.commitIngest(usedTable, new RowBatch(0, List.of(), null), attempt.requestId());
         }
         RowBatch rows = takePendingRows();
-        return session.writeRows(
-                table.retainNames(usedColumnIndexes),
-                rows,
-                requestId == null
-                        ? null
-                        : Fingerprints.identifyRows(
-                                requestId, table.schema().columns(), rows, formerTypeHashes.getColumnHashes()));
-    }
-
-    /** Enters the batch number in the ledger of one shard, by a mutation of no rows. */
-    private CompletableFuture<Void> recordEmptyRequest(RequestId emptyRequestId) {
-        return session.warehouse()
-                .mutateShards(table, Map.of(0, ByteString.EMPTY), true, emptyRequestId)
-                .thenAccept(outcomes -> ShardOutcome.checkOutcomes(outcomes.values(), false));
+        return attempt == null
+                ? session.writeRows(usedTable, rows, null)
+                : attempt.commitIngest(
+                        usedTable,
+                        rows,
+                        Fingerprints.identifyRows(
+                                attempt.requestId(),
+                                table.schema().columns(),
+                                rows,
+                                formerTypeHashes.getColumnHashes()));
     }
 
     private RowBatch takePendingRows() {

@@ -48,6 +48,26 @@ final class RowStager {
         }
     }
 
+    /** Reads and closes {@code source}, which has a row. Returns its validated rows, or null if they exceed one part. */
+    static @Nullable RowBatch readSinglePart(BatchIterator source, TableSchema schema, MemoryReservation memory) {
+        List<RowBatch> batches = new ArrayList<>();
+        long totalBytes = 0;
+        try (source) {
+            for (RowBatch rows = source.readBatch(); rows != null; rows = source.readBatch()) {
+                long sizeBytes = RowBatches.estimateSizeBytes(rows);
+                totalBytes += sizeBytes;
+                if (totalBytes > PART_BYTES) {
+                    return null;
+                }
+                memory.reserveBytes(COPY_COUNT * sizeBytes);
+                batches.add(rows);
+            }
+        }
+        RowBatch rows = RowBatches.concatenate(batches);
+        RowValidator.checkRows(schema, rows, rowIndex -> "Row " + (rowIndex + 1));
+        return rows;
+    }
+
     /** Returns nonempty slices of {@code rows}, each of one row or of at most {@code maxBytes}. */
     static List<RowBatch> splitRows(RowBatch rows, long maxBytes) {
         int halfCount = rows.rowCount() / 2;

@@ -47,7 +47,7 @@ public final class StatementStore {
     public static final Duration SWEEP_INTERVAL = Duration.ofMinutes(5);
 
     /** Half an hour above the documented time, for clocks that differ. */
-    static final Duration RETENTION = Duration.ofHours(24).plusMinutes(30);
+    public static final Duration RETENTION = Duration.ofHours(24).plusMinutes(30);
 
     private static final Logger LOGGER = LoggerFactory.getLogger(StatementStore.class);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);

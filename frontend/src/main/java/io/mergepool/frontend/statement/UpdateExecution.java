@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UpdateExecution {
     /** A plan is made again if one of its tables turns out to be dropped or altered, since the name may have a new table. */
-    private static final int MAX_PLAN_COUNT = 3;
+    static final int MAX_PLAN_COUNT = 3;
 
     /** Later evaluations change the rows that they can, so that constant writes to some rows cannot starve the others. */
     private static final int MAX_ATOMIC_EVALUATION_COUNT = 3;

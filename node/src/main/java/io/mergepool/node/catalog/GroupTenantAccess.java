@@ -25,11 +25,6 @@ public record GroupTenantAccess(
     }
 
     @Override
-    public long getCatalogVersion() {
-        return catalog.getSnapshot().getMessage().getVersion();
-    }
-
-    @Override
     public void checkToken() {
         credential.checkToken(catalog.getSnapshot());
     }

@@ -2,6 +2,7 @@ package io.mergepool.node.membership;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.frontend.statement.StatementStore;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogBarrier;
 import io.mergepool.node.catalog.CatalogSnapshot;
@@ -298,6 +299,10 @@ public final class Membership implements AutoCloseable {
         members.add(self);
         members.sort(Comparator.comparing(GroupMember::getNodeName));
         builder.clearMembers().addAllMembers(members);
+        builder.getTenantsBuilderList().stream()
+                .filter(tenant -> !tenant.hasHomeStreamIndex())
+                .forEach(tenant -> tenant.setLegacyStatementExpiryMillis(
+                        System.currentTimeMillis() + StatementStore.RETENTION.toMillis()));
         HomeStreams.assignHomeStreams(builder);
     }
 

@@ -11,6 +11,7 @@ import io.mergepool.protocol.CatalogTenant;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRecord;
 import io.mergepool.protocol.CommitRequest;
+import io.mergepool.protocol.IndexQuery;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardBatch;
 import io.mergepool.protocol.ShardId;
@@ -62,15 +63,46 @@ public final class BatchRouter {
         for (ShardBatch batch : write.getBatchesList()) {
             rowCount += batch.getRowCount();
         }
-        CatalogTenant tenant = catalog.getSnapshot()
-                .findTenant(table.tenantName())
-                .orElseThrow(() ->
-                        new MergepoolException(ErrorCode.NOT_FOUND, "Tenant " + table.tenantName() + " was deleted"));
-        CommitRecord record = CommitRecords.createIngestRecord(tenant, table.tableId(), requestId, rowCount);
+
+        CommitRecord record =
+                CommitRecords.createIngestRecord(getTenant(table.tenantName()), table.tableId(), requestId, rowCount);
         return commitRecord(table, record, write, isClientId).thenRun(() -> {});
     }
 
-    private static TableWrite createTableWrite(TableDefinition table, SortedMap<Integer, byte[]> rowsByShard) {
+    private CatalogTenant getTenant(String tenantName) {
+        return catalog.getSnapshot()
+                .findTenant(tenantName)
+                .orElseThrow(
+                        () -> new MergepoolException(ErrorCode.NOT_FOUND, "Tenant " + tenantName + " was deleted"));
+    }
+
+    /** Returns a value of the tenant's deduplication index, or -1 if there is none. */
+    CompletableFuture<Long> queryIndex(String tenantName, IndexQuery.Builder query) {
+        CatalogTenant tenant = getTenant(tenantName);
+        return host.queryIndex(
+                tenant.getHomeStreamIndex(),
+                query.setTenantName(tenantName)
+                        .setTenantId(tenant.getTenantId())
+                        .build());
+    }
+
+    /** Completes when {@code record}, which has no rows, is durable. */
+    CompletableFuture<CommitOutcome> commitHeader(CommitRecord record) {
+        Context callContext = Context.current();
+        return host.commitRecord(
+                getTenant(record.getTenantName()).getHomeStreamIndex(),
+                CommitRequest.newBuilder().setRecord(record).build(),
+                _ -> checkCall(callContext));
+    }
+
+    private void checkCall(Context callContext) {
+        if (callContext.isCancelled()) {
+            throw new MergepoolException(ErrorCode.UNAVAILABLE, "The client cancelled the request");
+        }
+        catalog.checkStoreAccess();
+    }
+
+    static TableWrite createTableWrite(TableDefinition table, SortedMap<Integer, byte[]> rowsByShard) {
         TableWrite.Builder write = TableWrite.newBuilder()
                 .setTableId(table.tableId())
                 .setTableName(table.name())
@@ -132,10 +164,7 @@ public final class BatchRouter {
 
         @Override
         public void checkRetry(Optional<ShardId> unavailableShard) {
-            if (callContext.isCancelled()) {
-                throw new MergepoolException(ErrorCode.UNAVAILABLE, "The client cancelled the request");
-            }
-            catalog.checkStoreAccess();
+            checkCall(callContext);
             CatalogSnapshot snapshot = catalog.getSnapshot();
             var _ = snapshot.getActiveTable(table);
             if (snapshot.getBrokenLinks().isIsolated(host.getNodeId())) {

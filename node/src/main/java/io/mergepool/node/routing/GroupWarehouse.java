@@ -9,7 +9,6 @@ import io.mergepool.format.Column;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
-import io.mergepool.format.key.KeyCodec;
 import io.mergepool.frontend.statement.ProducerPool;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogSnapshot;
@@ -20,7 +19,10 @@ import io.mergepool.node.catalog.Tables;
 import io.mergepool.node.catalog.TenantCredential;
 import io.mergepool.node.catalog.Tenants;
 import io.mergepool.node.rpc.ShardErrors;
+import io.mergepool.protocol.CommitOutcome;
+import io.mergepool.protocol.CommitRecord;
 import io.mergepool.protocol.Empty;
+import io.mergepool.protocol.IndexQuery;
 import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardOperation;
@@ -31,8 +33,10 @@ import io.mergepool.query.StaleNameException;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.TenantAccess;
 import io.mergepool.query.Warehouse;
+import io.mergepool.shard.ledger.CommitRecords;
 import io.mergepool.shard.ledger.LedgerStates;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,6 +50,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Splits the requests of one caller of the SQL service by shard and combines the owners' results. */
@@ -223,8 +228,7 @@ public final class GroupWarehouse implements Warehouse {
     @Override
     public CompletableFuture<Void> write(TableDefinition table, RowBatch rows, @Nullable RequestId clientRequestId) {
         return changeRows(table, clientRequestId, () -> {
-            KeyCodec keyCodec = catalog.getSnapshot().getActiveTable(table).keyCodec();
-            SortedMap<Integer, byte[]> rowsByShard = BatchCodec.encodeByShard(rows, keyCodec, table.shardCount());
+            SortedMap<Integer, byte[]> rowsByShard = encodeRows(table, rows);
             if (clientRequestId != null) {
                 return batchRouter.writeBatch(table, rowsByShard, clientRequestId, true);
             }
@@ -233,6 +237,59 @@ public final class GroupWarehouse implements Warehouse {
                     .writeBatch(table, rowsByShard, requestId, false)
                     .whenComplete((_, _) -> producers.releaseRequestId(requestId));
         });
+    }
+
+    private SortedMap<Integer, byte[]> encodeRows(TableDefinition table, RowBatch rows) {
+        return BatchCodec.encodeByShard(
+                rows, catalog.getSnapshot().getActiveTable(table).keyCodec(), table.shardCount());
+    }
+
+    @Override
+    public CompletableFuture<CommitOutcome> commitRows(
+            TableDefinition table, RowBatch rows, RequestId requestId, CommitRecord header) {
+        return changeRows(
+                table,
+                null,
+                () -> batchRouter.commitRecord(
+                        table,
+                        completeHeader(requestId, header),
+                        BatchRouter.createTableWrite(
+                                table, rows.rowCount() == 0 ? Collections.emptySortedMap() : encodeRows(table, rows)),
+                        true));
+    }
+
+    @Override
+    public CompletableFuture<CommitOutcome> commitHeader(RequestId requestId, CommitRecord header) {
+        caller.checkToken(catalog.getSnapshot());
+        return batchRouter.commitHeader(completeHeader(requestId, header));
+    }
+
+    private CommitRecord completeHeader(RequestId requestId, CommitRecord header) {
+        return header.toBuilder()
+                .setTenantName(caller.tenantName())
+                .setTenantId(caller.tenantId())
+                .mergeRequest(CommitRecords.createIdentity(requestId).build())
+                .build();
+    }
+
+    @Override
+    public boolean mayHaveLegacyStatements() {
+        return catalog.getSnapshot()
+                .findTenant(caller.tenantName())
+                .filter(tenant -> tenant.getLegacyStatementExpiryMillis() > System.currentTimeMillis())
+                .isPresent();
+    }
+
+    @Override
+    public CompletableFuture<OptionalLong> findLastInsertNumber(String tableName, String producerId) {
+        return batchRouter
+                .queryIndex(
+                        caller.tenantName(),
+                        IndexQuery.newBuilder()
+                                .setLastBatchNumber(IndexQuery.LastBatchNumber.newBuilder()
+                                        .setProducerHash(LedgerStates.hashProducerId(producerId))
+                                        .setStatementTableName(tableName)))
+                .thenApply(batchNumber -> batchNumber < 0 ? OptionalLong.empty() : OptionalLong.of(batchNumber));
     }
 
     @Override
@@ -327,7 +384,17 @@ public final class GroupWarehouse implements Warehouse {
                         copyOperation(
                                 ShardOperation.newBuilder().setOutcomeRequestId(requestId), List.copyOf(shardIndexes)),
                         null)
-                .thenApply(results -> Maps.transformValues(results, ShardErrors::getOutcome));
+                .thenCombine(
+                        batchRouter.queryIndex(
+                                table.tenantName(),
+                                IndexQuery.newBuilder()
+                                        .setRequest(CommitRecords.createIdentity(requestId)
+                                                .setTableId(table.tableId()))),
+                        (results, writtenRowCount) -> Maps.transformValues(
+                                results,
+                                result -> writtenRowCount >= 0
+                                        ? new ShardOutcome(0, true, null)
+                                        : ShardErrors.getOutcome(result)));
     }
 
     @Override
@@ -349,10 +416,18 @@ public final class GroupWarehouse implements Warehouse {
                 IntStream.range(0, table.shardCount()).boxed().toList();
         return router.executeOperations(
                         table, copyOperation(ShardOperation.newBuilder().setProducerId(producerId), shardIndexes), null)
-                .thenApply(results -> results.values().stream()
-                        .mapToLong(ShardResult::getLastBatchNumber)
-                        .filter(batchNumber -> batchNumber >= 0)
-                        .max());
+                .thenCombine(
+                        batchRouter.queryIndex(
+                                table.tenantName(),
+                                IndexQuery.newBuilder()
+                                        .setLastBatchNumber(IndexQuery.LastBatchNumber.newBuilder()
+                                                .setProducerHash(LedgerStates.hashProducerId(producerId))
+                                                .setTableId(table.tableId()))),
+                        (results, indexedNumber) -> LongStream.concat(
+                                        LongStream.of(indexedNumber),
+                                        results.values().stream().mapToLong(ShardResult::getLastBatchNumber))
+                                .filter(batchNumber -> batchNumber >= 0)
+                                .max());
     }
 
     private static List<ShardOperation> copyOperation(ShardOperation.Builder operation, List<Integer> shardIndexes) {

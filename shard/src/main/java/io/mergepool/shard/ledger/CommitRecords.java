@@ -25,7 +25,7 @@ public final class CommitRecords {
                 .build();
     }
 
-    static RequestIdentity.Builder createIdentity(RequestId requestId) {
+    public static RequestIdentity.Builder createIdentity(RequestId requestId) {
         return RequestIdentity.newBuilder()
                 .setProducerHash(LedgerStates.hashProducerId(requestId.getProducerId()))
                 .setBatchNumber(requestId.getBatchNumber())

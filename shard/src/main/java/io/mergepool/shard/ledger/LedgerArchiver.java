@@ -5,7 +5,6 @@ import io.mergepool.protocol.LedgerEntries;
 import io.mergepool.protocol.LedgerRun;
 import io.mergepool.protocol.LedgerState;
 import io.mergepool.shard.HostContext;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -25,14 +24,14 @@ final class LedgerArchiver {
     /** A run of this size is not merged again, which limits a merge to about 10 MB. */
     private static final int FINAL_RUN_ENTRY_COUNT = 1 << 18;
 
-    private final HostContext context;
+    private final LedgerStore store;
     private final RequestConfiguration configuration;
     private final Supplier<String> runNames;
 
     /** @param runNames returns an unused object key */
-    LedgerArchiver(HostContext context, Supplier<String> runNames) {
-        this.context = context;
-        this.configuration = context.configuration.requests();
+    LedgerArchiver(LedgerStore store, RequestConfiguration configuration, Supplier<String> runNames) {
+        this.store = store;
+        this.configuration = configuration;
         this.runNames = runNames;
     }
 
@@ -100,21 +99,17 @@ final class LedgerArchiver {
         for (LedgerRun run : runs.subList(keptCount, runs.size())) {
             output.setExpiryMillis(Math.max(output.getExpiryMillis(), run.getExpiryMillis()))
                     .setMaxBatchNumber(Math.max(output.getMaxBatchNumber(), run.getMaxBatchNumber()));
-            reads.add(context.store
-                    .get(run.getName())
-                    .thenApply(stored ->
-                            LedgerRuns.decodeBlocks(run, stored.orElseThrow().body())));
+            reads.add(store.readObject(run.getName(), body -> LedgerRuns.decodeBlocks(run, body)));
         }
         return HostContext.combineFutures(reads)
-                .thenCompose(_ -> context.continueOnLoop(context.computeInBackground(() -> {
+                .thenCompose(_ -> store.computeInBackground(() -> {
                     List<Iterator<LedgerEntries>> inputs = new ArrayList<>();
                     reads.forEach(read -> inputs.add(read.join()));
                     inputs.add(Iterators.singletonIterator(LedgerStates.toEntries(
                             entries.stream().sorted(Map.Entry.comparingByKey()).toList())));
                     return LedgerRuns.mergeBlocks(output.build(), inputs, configuration.blockEntryCount());
-                })))
-                .thenCompose(encoded -> context.store
-                        .put(encoded.run().getName(), ByteBuffer.wrap(encoded.body()))
+                }))
+                .thenCompose(encoded -> store.writeObject(encoded.run().getName(), encoded.body())
                         .thenApply(_ -> Stream.concat(runs.stream().limit(keptCount), Stream.of(encoded.run()))
                                 .toList()));
     }

@@ -7,16 +7,16 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.protocol.LedgerEntries;
 import io.mergepool.protocol.LedgerRun;
-import io.mergepool.store.ObjectStore;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The blocks of ledger runs that a node has read recently, for all its shards. Thread-safe. */
+/** The blocks of ledger runs that a node has read recently, for all its shards and streams. Thread-safe. */
 public final class LedgerBlockCache {
     private record BlockKey(String runName, int blockIndex) {}
 
@@ -24,7 +24,6 @@ public final class LedgerBlockCache {
     private static final int BLOCK_OVERHEAD_BYTES = 256;
     private static final double MAX_CAPACITY_FRACTION = 0.04;
 
-    private final ObjectStore store;
     private final AsyncCache<BlockKey, LedgerEntries> blocks = Caffeine.newBuilder()
             .maximumWeight(0)
             .weigher(
@@ -33,8 +32,8 @@ public final class LedgerBlockCache {
             .executor(Runnable::run)
             .buildAsync();
 
-    public LedgerBlockCache(ObjectStore store, MemoryManager memory) {
-        this.store = store;
+    public LedgerBlockCache(MemoryManager memory) {
+
         var eviction = blocks.synchronous().policy().eviction().orElseThrow();
         memory.registerCache(
                 "ledger_blocks",
@@ -44,20 +43,18 @@ public final class LedgerBlockCache {
     }
 
     /** Returns the value of {@code key} in {@code run}, or {@link LedgerRuns#ABSENT}. A cache hit completes at once. */
-    CompletableFuture<Long> findValue(LedgerRun run, long key) {
+    CompletableFuture<Long> findValue(
+            LedgerRun run, long key, IntFunction<CompletableFuture<LedgerEntries>> blockReader) {
         int blockIndex = LedgerRuns.findBlockIndex(run, key);
-        int start = LedgerRuns.getBlockStart(run, blockIndex);
         AtomicReference<Throwable> readError = new AtomicReference<>();
         return blocks.get(
                         new BlockKey(run.getName(), blockIndex),
-                        (_, _) -> store.getRange(run.getName(), start, run.getBlockEndOffsets(blockIndex) - start)
-                                .thenApply(block -> LedgerRuns.decodeBlock(run, block))
-                                .exceptionally(error -> {
-                                    // Caffeine logs a stack trace for a failed load, and drops a null value silently.
-                                    LOGGER.warn("Cannot read {}: {}", run.getName(), error.getMessage());
-                                    readError.set(error);
-                                    return null;
-                                }))
+                        (_, _) -> blockReader.apply(blockIndex).exceptionally(error -> {
+                            // Caffeine logs a stack trace for a failed load, and drops a null value silently.
+                            LOGGER.warn("Cannot read {}: {}", run.getName(), error.getMessage());
+                            readError.set(error);
+                            return null;
+                        }))
                 .thenApply(block -> {
                     if (block == null) {
                         // Only the caller that started the read learns its error.

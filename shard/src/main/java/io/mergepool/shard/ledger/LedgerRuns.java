@@ -1,6 +1,8 @@
 package io.mergepool.shard.ledger;
 
 import com.google.common.hash.Hashing;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.LedgerEntries;
 import io.mergepool.protocol.LedgerRun;
 import io.mergepool.store.StoredMessages;
@@ -84,8 +86,11 @@ final class LedgerRuns {
         return StoredMessages.decodeMessage(run.getName(), block, LedgerEntries.parser());
     }
 
-    /** Decodes one block at a time. */
+    /** Decodes one block at a time. Throws CORRUPT_DATA at once if {@code body} is damaged. */
     static Iterator<LedgerEntries> decodeBlocks(LedgerRun run, byte[] body) {
+        if (Hashing.crc32c().hashBytes(body).asInt() != run.getChecksum()) {
+            throw new MergepoolException(ErrorCode.CORRUPT_DATA, "Object " + run.getName() + " has a wrong checksum");
+        }
         return IntStream.range(0, run.getBlockEndOffsetsCount())
                 .mapToObj(index -> decodeBlock(
                         run, Arrays.copyOfRange(body, getBlockStart(run, index), run.getBlockEndOffsets(index))))

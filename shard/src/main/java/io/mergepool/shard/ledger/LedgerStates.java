@@ -2,6 +2,7 @@ package io.mergepool.shard.ledger;
 
 import com.google.common.hash.Hashing;
 import io.mergepool.protocol.FileMetadata;
+import io.mergepool.protocol.IndexCheckpoint;
 import io.mergepool.protocol.LedgerEntries;
 import io.mergepool.protocol.LedgerState;
 import io.mergepool.protocol.Manifest;
@@ -167,6 +168,12 @@ public final class LedgerStates {
     /** Returns the keys of the objects that {@code state} refers to. */
     public static List<String> listRunNames(LedgerState state) {
         return listRunFiles(state).stream().map(FileMetadata::getName).toList();
+    }
+
+    public static List<String> listRunNames(IndexCheckpoint checkpoint) {
+        return checkpoint.getLedgersList().stream()
+                .flatMap(ledger -> listRunNames(ledger.getState()).stream())
+                .toList();
     }
 
     public static List<FileMetadata> listRunFiles(LedgerState state) {

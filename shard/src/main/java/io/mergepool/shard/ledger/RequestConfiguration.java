@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.time.Duration;
 
 /**
- * The sizes in which a shard remembers requests and applies statements.
+ * The sizes in which ledgers store requests, and in which a shard applies statements.
  *
  * @param retention the minimum time for which a repeated request is recognized
  * @param maxInlineRequestCount requests in a LedgerState, beyond which they move to a run
@@ -36,5 +36,10 @@ public record RequestConfiguration(
                 maxInlineProducerCount,
                 blockEntryCount,
                 mutationPartBytes);
+    }
+
+    RequestConfiguration withMaxInlineRequestCount(int requestCount) {
+        return new RequestConfiguration(
+                retention, requestCount, maxInlineProducerCount, blockEntryCount, mutationPartBytes);
     }
 }

@@ -10,6 +10,7 @@ import io.mergepool.protocol.ProducerState;
 import io.mergepool.protocol.UnfinishedMutation;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.StoredFileErrors;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,11 +21,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The requests that a shard has applied within the retention time. A request is identified by its producer, batch number
- * and fingerprint together, so the verdict is exact and the shards of a table never disagree; see journal/retries.md.
+ * The requests of one tenant, or the statements of one shard, within the retention time. A request is identified by its
+ * producer, batch number and fingerprint together, so the verdict is exact; see journal/retries.md.
  * A batch number above the producer's highest is new without any search. Runs on the event loop.
  */
 public final class RequestLedger {
@@ -38,7 +40,9 @@ public final class RequestLedger {
     private static final long REQUEST_BYTES = 128;
     private static final long PRODUCER_BYTES = 72;
 
-    private final HostContext context;
+    private final LedgerStore store;
+    private final Duration retention;
+    private final LongSupplier nanoClock;
     private final LedgerArchiver archiver;
     /** Every producer of {@link #state} and of {@link #unflushedRequests}. */
     private final Map<Long, Producer> producers = new HashMap<>();
@@ -52,15 +56,33 @@ public final class RequestLedger {
     /** Other threads read which runs it has. */
     private volatile LedgerState state;
 
-    /** @param runPrefix the start of the keys of new runs */
+    /**
+     * Creates the ledger of a shard.
+     *
+     * @param runPrefix the start of the keys of new runs
+     */
     public RequestLedger(HostContext context, String runPrefix, LedgerState state) {
-        this.context = context;
+        this(
+                new LedgerStore(
+                        context,
+                        context.store,
+                        context::executeOnLoop,
+                        () -> runPrefix + context.createUniqueName() + ".ledger",
+                        false),
+                context.configuration.requests(),
+                context.loop::getNanoTime,
+                state);
+    }
+
+    RequestLedger(LedgerStore store, RequestConfiguration configuration, LongSupplier nanoClock, LedgerState state) {
+        this.store = store;
+        this.retention = configuration.retention();
+        this.nanoClock = nanoClock;
         // Entries of earlier format versions have no expiry time. The clock continues from its stored value.
-        this.state = LedgerStates.removeExpiredEntries(
-                state, state.getClockMillis(), context.configuration.requests().retention());
-        this.clockOriginNanos = context.loop.getNanoTime() - TimeUnit.MILLISECONDS.toNanos(state.getClockMillis());
-        this.archiver = new LedgerArchiver(context, () -> {
-            String name = runPrefix + context.createUniqueName() + ".ledger";
+        this.state = LedgerStates.removeExpiredEntries(state, state.getClockMillis(), retention);
+        this.clockOriginNanos = nanoClock.getAsLong() - TimeUnit.MILLISECONDS.toNanos(state.getClockMillis());
+        this.archiver = new LedgerArchiver(store, configuration, () -> {
+            String name = store.createObjectName();
             uploadingRunNames.add(name);
             return name;
         });
@@ -87,11 +109,14 @@ public final class RequestLedger {
         if (isAboveHighestNumber(lookup)) {
             return null;
         }
+        RequestOutcome outcome = findInlineOutcome(lookup.getRequest());
+        if (outcome != null) {
+            return outcome;
+        }
         if (lookup.requestSearch.value != LedgerRuns.ABSENT && SafetyRule.LEDGER_SEARCHES_REQUEST_RUNS.isEnforced()) {
             return RequestOutcome.fromLedgerValue(lookup.requestSearch.value);
         }
-        RequestOutcome outcome = findInlineOutcome(lookup.getRequest());
-        return outcome != null ? outcome : findVersion1Outcome(lookup.getRequest());
+        return findVersion1Outcome(lookup.getRequest());
     }
 
     /** Returns whether {@link #findOutcome} can throw. */
@@ -108,7 +133,7 @@ public final class RequestLedger {
         CompletableFuture<Void> read = searchProducerRuns(search);
         return read == null
                 ? CompletableFuture.completedFuture(getHighestBatchNumber(search))
-                : context.continueOnLoop(read).thenCompose(_ -> findLastBatchNumber(search));
+                : store.continueOnLoop(read).thenCompose(_ -> findLastBatchNumber(search));
     }
 
     private boolean isAboveHighestNumber(RequestLookup lookup) {
@@ -144,7 +169,7 @@ public final class RequestLedger {
         }
         List<CompletableFuture<Long>> values = runs.stream()
                 .filter(run -> run.getMaxBatchNumber() >= batchNumber && !search.searchedRuns.contains(run))
-                .map(run -> context.ledgerBlocks.findValue(run, search.key).exceptionally(error -> {
+                .map(run -> store.findValue(run, search.key).exceptionally(error -> {
                     throw createReadError(run, error);
                 }))
                 .toList();
@@ -161,7 +186,7 @@ public final class RequestLedger {
                 && LedgerStates.listRunNames(state).contains(run.getName());
         return new MergepoolException(
                 isDamaged ? ErrorCode.CORRUPT_DATA : ErrorCode.UNAVAILABLE,
-                "Cannot read the shard's request ids from %s: %s"
+                "Cannot read request ids from %s: %s"
                         .formatted(run.getName(), HostContext.unwrapError(error).getMessage()),
                 error);
     }
@@ -172,7 +197,8 @@ public final class RequestLedger {
             return RequestOutcome.fromState(unflushed);
         }
         LedgerEntries requests = state.getRequests();
-        for (int index = 0; index < requests.getKeysCount(); index++) {
+        // A key that was recorded again has its latest value.
+        for (int index = requests.getKeysCount() - 1; index >= 0; index--) {
             if (requests.getKeys(index) == request.getRequestHash()) {
                 return RequestOutcome.fromLedgerValue(requests.getValues(index));
             }
@@ -218,22 +244,18 @@ public final class RequestLedger {
      */
     public CompletableFuture<LedgerState> prepareCheckpoint(List<ProducerState> requests) {
         return archiver.archiveEntries(LedgerStates.removeExpiredEntries(
-                LedgerStates.addRequests(state, requests),
-                getClockMillis(),
-                context.configuration.requests().retention()));
+                LedgerStates.addRequests(state, requests), getClockMillis(), retention));
     }
 
     /** Returns the current value of LedgerState.clock_millis. */
     public long getClockMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(context.loop.getNanoTime() - clockOriginNanos);
+        return TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong() - clockOriginNanos);
     }
 
     /** Returns whether entries would outlive their retention, or a restart would set the clock back too far, without a checkpoint. */
     public boolean isCheckpointDue() {
         return LedgerStates.hasExpiringEntries(state)
-                && getClockMillis() - state.getClockMillis()
-                        >= LedgerStates.computeExpiryStepMillis(
-                                context.configuration.requests().retention());
+                && getClockMillis() - state.getClockMillis() >= LedgerStates.computeExpiryStepMillis(retention);
     }
 
     /** Adopts {@code storedState}, which is durable, and returns the names of the runs that it no longer needs. */
@@ -254,6 +276,15 @@ public final class RequestLedger {
     /** Returns the approximate heap size of the requests and producers, without the stored state. */
     public long estimateMemoryBytes() {
         return REQUEST_BYTES * unflushedRequests.size() + PRODUCER_BYTES * producers.size();
+    }
+
+    /** Returns whether every request has expired. */
+    public boolean isEmpty() {
+        return unflushedRequests.isEmpty() && !LedgerStates.hasExpiringEntries(state);
+    }
+
+    List<String> listRunNames() {
+        return LedgerStates.listRunNames(state);
     }
 
     /** Returns whether {@code name} is a run of the stored state or of the checkpoint in progress. */

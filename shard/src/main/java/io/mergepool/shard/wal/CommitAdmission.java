@@ -6,15 +6,18 @@ import com.google.common.collect.Iterables;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
+import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRefusal;
 import io.mergepool.protocol.DemandAnswer;
 import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.LogFetch;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
+import io.mergepool.protocol.ProducerState;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.ledger.CommitRecords;
+import io.mergepool.shard.ledger.DeduplicationIndex;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -37,16 +40,23 @@ final class CommitAdmission {
     private final LeaderTerm term;
     private final Map<ShardId, StreamShard> shards;
     private final SlotPipeline pipeline;
+    private final DeduplicationIndex index;
     private final CreditPolicy credits;
     private final WaitingCommits waitingCommits;
     private final OwnerDemands demands;
     private long lastDemandId;
     private boolean isWaitingForStore;
 
-    CommitAdmission(LeaderTerm term, Map<ShardId, StreamShard> shards, SlotPipeline pipeline, OwnerDemands demands) {
+    CommitAdmission(
+            LeaderTerm term,
+            Map<ShardId, StreamShard> shards,
+            SlotPipeline pipeline,
+            DeduplicationIndex index,
+            OwnerDemands demands) {
         this.term = term;
         this.shards = shards;
         this.pipeline = pipeline;
+        this.index = index;
         this.credits = new CreditPolicy(term, shards);
         this.waitingCommits =
                 new WaitingCommits(term.host.configuration.backlogBound().maxBytes() / 4);
@@ -55,7 +65,7 @@ final class CommitAdmission {
     }
 
     void handleCommit(LogRequest request, CompletableFuture<LogResponse> result) {
-        tryCommit(new PendingCommit(request, result, ++lastDemandId, term.loop.getNanoTime()));
+        tryCommit(new PendingCommit(request, index, result, ++lastDemandId, term.loop.getNanoTime()));
     }
 
     /** Logs {@code commit}, refuses it or leaves it waiting. Every check is made in the task that logs it. */
@@ -65,6 +75,9 @@ final class CommitAdmission {
             refuseCommit(
                     commit,
                     new MergepoolException(ErrorCode.UNAVAILABLE, "The lease of the record's sender is revoked"));
+            return;
+        }
+        if (!checkNewRequest(commit)) {
             return;
         }
         Optional<String> storeRefusal = term.findRefusal();
@@ -106,30 +119,87 @@ final class CommitAdmission {
             pipeline.runAfterCommit(() -> {});
         }
 
-        if (commit.blockedBatches.isEmpty() && !pipeline.isFull()) {
+        if (commit.blockedBatches.isEmpty() && !pipeline.isFull() && !index.isFull()) {
             logCommit(commit, claim);
-        } else if (waitingCommits.tryAddCommit(commit)) {
+        } else if (tryWait(commit)) {
             demands.addDemands(commit);
             retryWhenPipelineHasRoom();
+        }
+    }
+
+    /** Returns false if {@code commit} waits for the index, or is answered by it. */
+    private boolean checkNewRequest(PendingCommit commit) {
+        if (!commit.record.hasRequest()) {
+            return true;
+        }
+        if (commit.isReadingIndex) {
+            return false;
+        }
+        CompletableFuture<Void> read = commit.repeatCheck.readIndex();
+        if (read != null) {
+            waitForIndex(commit, read);
+            return false;
+        }
+        CommitOutcome outcome = commit.repeatCheck.findOutcome();
+        if (outcome == null || SafetyRule.LEADER_DROPS_REPEATS.isRemoved()) {
+            return true;
+        }
+        term.host.metrics.duplicateWrites.increment();
+        commit.blockedBatches.clear();
+        waitingCommits.removeCommit(commit);
+        Runnable answer = () -> answerCommit(commit, LogResponse.newBuilder().setOutcome(outcome));
+        if (SafetyRule.REPEAT_AT_LEADER_WAITS_FOR_ORIGINAL.isEnforced()) {
+            pipeline.runAfterCommit(answer);
         } else {
+            answer.run();
+        }
+        return false;
+    }
+
+    private void waitForIndex(PendingCommit commit, CompletableFuture<Void> read) {
+        if (!tryWait(commit)) {
+            return;
+        }
+        commit.isReadingIndex = true;
+        commit.blockedBatches.clear();
+        term.handleRead(
+                read,
+                _ -> {
+                    commit.isReadingIndex = false;
+                    if (waitingCommits.findCommit(commit.demandId) != null) {
+                        tryCommit(commit);
+                    }
+                },
+                error -> refuseCommit(commit, error));
+    }
+
+    /** Returns false if it has refused {@code commit} instead. */
+    private boolean tryWait(PendingCommit commit) {
+        boolean isWaiting = waitingCommits.tryAddCommit(commit);
+        if (!isWaiting) {
             refuseCommit(commit, createRepeatError("too many of the tenant's records are waiting"));
         }
+        return isWaiting;
     }
 
     private void logCommit(PendingCommit commit, CreditPolicy.Claim claim) {
         waitingCommits.removeCommit(commit);
+        if (commit.record.hasRequest()) {
+            pipeline.addRecord(commit.repeatCheck.createLoggedRecord());
+        }
         addEntries(commit, commit.batches, claim);
         pipeline.runAfterCommit(
                 () -> answerCommit(commit, LogResponse.newBuilder().setOutcome(commit.record.getOutcome())));
     }
 
     private void addEntries(PendingCommit commit, List<PendingCommit.Batch> batches, CreditPolicy.Claim claim) {
-        LogEntry.Builder builder = LogEntry.newBuilder();
-        if (commit.record.hasRequest()) {
-            builder.setProducer(CommitRecords.toProducerState(commit.record.getRequest()));
-        }
+        ProducerState legacyRequest = CommitRecords.toProducerState(commit.record.getRequest());
         for (PendingCommit.Batch batch : batches) {
             StreamShard shard = requireNonNull(batch.shard);
+            LogEntry.Builder builder = LogEntry.newBuilder();
+            if (commit.record.hasRequest() && !shard.hasNoLegacyRequests) {
+                builder.setLegacyRequest(legacyRequest);
+            }
             LogEntry entry = builder.setRowCount(batch.rows.getRowCount())
                     .setRows(batch.rows.getRows())
                     .setExpandedBytes(batch.rows.getExpandedBytes())

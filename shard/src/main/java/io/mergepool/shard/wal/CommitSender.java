@@ -5,10 +5,9 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
-import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRefusal;
-import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.LogRequest;
+import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.HostContext;
 import java.time.Duration;
@@ -18,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Sends one commit record to its stream's leader until it is durable or refused. Repeating a call with an unknown outcome is safe
- * because of the record's request identity. The calls run one after another, on any thread.
+ * because of the record's request identity. The calls run one after another, on any thread. An IndexQuery is sent likewise.
  */
 public final class CommitSender {
     /** Decides whether a record is sent again. It runs on the event loop, and must not block. */
@@ -44,14 +43,14 @@ public final class CommitSender {
 
     private final HostContext context;
     private final LeaderConnection connection;
-    private final CommitRequest request;
+    private final LogRequest request;
     private final RetryCheck retryCheck;
     private final long startNanos;
-    private final CompletableFuture<CommitOutcome> result = new CompletableFuture<>();
+    private final CompletableFuture<LogResponse> result = new CompletableFuture<>();
     private int retryIndex;
     private boolean hasUnknownOutcome;
 
-    CommitSender(HostContext context, LeaderConnection connection, CommitRequest request, RetryCheck retryCheck) {
+    CommitSender(HostContext context, LeaderConnection connection, LogRequest request, RetryCheck retryCheck) {
         this.context = context;
         this.connection = connection;
         this.request = request;
@@ -59,7 +58,7 @@ public final class CommitSender {
         this.startNanos = context.loop.getNanoTime();
     }
 
-    CompletableFuture<CommitOutcome> commitRecord() {
+    CompletableFuture<LogResponse> sendRequest() {
         sendRecord();
         return result;
     }
@@ -75,18 +74,16 @@ public final class CommitSender {
     }
 
     private void callLeader(OptionalLong deadlineNanos) {
-        var _ = connection
-                .callLeader(LogRequest.newBuilder().setCommit(request), deadlineNanos)
-                .whenComplete((response, error) -> {
-                    if (error != null) {
-                        hasUnknownOutcome = true;
-                        scheduleRetry(GrpcErrors.toMergepoolException(error), Optional.empty());
-                    } else if (response.hasRefusal()) {
-                        handleRefusal(response.getRefusal());
-                    } else {
-                        result.complete(response.getOutcome());
-                    }
-                });
+        var _ = connection.callLeader(request.toBuilder(), deadlineNanos).whenComplete((response, error) -> {
+            if (error != null) {
+                hasUnknownOutcome = true;
+                scheduleRetry(GrpcErrors.toMergepoolException(error), Optional.empty());
+            } else if (response.hasRefusal()) {
+                handleRefusal(response.getRefusal());
+            } else {
+                result.complete(response);
+            }
+        });
     }
 
     private void handleRefusal(CommitRefusal refusal) {
@@ -120,6 +117,10 @@ public final class CommitSender {
                     "The log was unavailable for %d s: %s".formatted(TIMEOUT.toSeconds(), cause.getMessage()),
                     cause));
         } else {
+            if (hasUnknownOutcome && request.getCommit().getWritesCount() == 0) {
+                // The stream may have no shard, and then no owner replaces its leader.
+                connection.checkLeader();
+            }
             sendRecord();
         }
     }

@@ -3,6 +3,7 @@ package io.mergepool.shard.wal;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRequest;
+import io.mergepool.protocol.IndexQuery;
 import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
@@ -119,7 +120,24 @@ public final class GroupLog {
     /** See {@link io.mergepool.shard.ShardHost#commitRecord}. Thread-safe. */
     public CompletableFuture<CommitOutcome> commitRecord(
             int streamIndex, CommitRequest request, CommitSender.RetryCheck retryCheck) {
-        return new CommitSender(context, getFollower(streamIndex).connection, request, retryCheck).commitRecord();
+        return new CommitSender(
+                        context,
+                        getFollower(streamIndex).connection,
+                        LogRequest.newBuilder().setCommit(request).build(),
+                        retryCheck)
+                .sendRequest()
+                .thenApply(LogResponse::getOutcome);
+    }
+
+    /** See {@link io.mergepool.shard.ShardHost#queryIndex}. Thread-safe. */
+    public CompletableFuture<Long> queryIndex(int streamIndex, IndexQuery query) {
+        return new CommitSender(
+                        context,
+                        getFollower(streamIndex).connection,
+                        LogRequest.newBuilder().setIndexQuery(query).build(),
+                        _ -> {})
+                .sendRequest()
+                .thenApply(LogResponse::getIndexValue);
     }
 
     /** Thread-safe. */

@@ -2,6 +2,7 @@ package io.mergepool.shard.wal;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.EventLoop;
+import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.StreamRecord;
@@ -104,6 +105,23 @@ final class LeaderTerm {
                 _ -> reporter.run());
     }
 
+    /** Like {@link #handleResult}, but a failure reaches {@code errorHandler}: as CORRUPT_DATA, or as NOT_OWNER if a repeat may succeed. */
+    <T> void handleRead(CompletableFuture<T> read, Consumer<T> handler, Consumer<MergepoolException> errorHandler) {
+        handleResult(read.handle((_, error) -> error == null), isSuccess -> {
+            if (isSuccess) {
+                handler.accept(read.join());
+                return;
+            }
+            MergepoolException error = GrpcErrors.toMergepoolException(read.exceptionNow());
+            if (error.getCode() == ErrorCode.CORRUPT_DATA) {
+                confirmDamage(() -> errorHandler.accept(error));
+            } else {
+                errorHandler.accept(
+                        new MergepoolException(ErrorCode.NOT_OWNER, String.valueOf(error.getMessage()), error));
+            }
+        });
+    }
+
     /** Calls {@code handler} on the loop unless the term has ended. A failure ends the term. */
     <T> void handleResult(CompletableFuture<T> future, Consumer<T> handler) {
         handleResult(future, loop, handler);
@@ -123,6 +141,11 @@ final class LeaderTerm {
                 endTerm();
             }
         })));
+    }
+
+    /** Thread-safe. */
+    void executeOnLoop(Runnable task) {
+        loop.execute(() -> runIfActive(task));
     }
 
     void scheduleTask(Duration delay, Runnable task) {

@@ -10,6 +10,8 @@ import io.mergepool.protocol.ShardDemand;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.TableWrite;
 import io.mergepool.shard.ledger.CommitRecords;
+import io.mergepool.shard.ledger.DeduplicationIndex;
+import io.mergepool.shard.ledger.RepeatCheck;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -44,6 +46,7 @@ final class PendingCommit {
 
     final LogRequest request;
     final CommitRecord record;
+    final RepeatCheck repeatCheck;
     final CompletableFuture<LogResponse> result;
     /** Rises with each call, also across terms. */
     final long demandId;
@@ -57,10 +60,17 @@ final class PendingCommit {
     final List<Batch> blockedBatches = new ArrayList<>();
 
     boolean hasMetClosedShard;
+    boolean isReadingIndex;
 
-    PendingCommit(LogRequest request, CompletableFuture<LogResponse> result, long demandId, long arrivalNanos) {
+    PendingCommit(
+            LogRequest request,
+            DeduplicationIndex index,
+            CompletableFuture<LogResponse> result,
+            long demandId,
+            long arrivalNanos) {
         this.request = request;
         this.record = request.getCommit().getRecord();
+        this.repeatCheck = new RepeatCheck(index, record);
         this.result = result;
         this.demandId = demandId;
         this.arrivalNanos = arrivalNanos;

@@ -3,11 +3,14 @@ package io.mergepool.shard.wal;
 import static java.util.Objects.requireNonNull;
 
 import io.mergepool.common.SafetyRule;
+import io.mergepool.protocol.CommitRecord;
 import io.mergepool.protocol.LogCheckpoint;
 import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.LogSection;
 import io.mergepool.protocol.LogSlot;
+import io.mergepool.protocol.RecentRequests;
 import io.mergepool.protocol.ShardId;
+import io.mergepool.shard.ledger.DeduplicationIndex;
 import io.mergepool.store.StoredMessages;
 import io.mergepool.store.TransferClass;
 import java.util.ArrayDeque;
@@ -31,6 +34,8 @@ final class SlotPipeline {
     private static final class Slot {
         final long number;
         final Map<ShardId, LogSection.Builder> sections = new LinkedHashMap<>();
+        final List<CommitRecord> records = new ArrayList<>();
+        final List<RecentRequests> recentRequests = new ArrayList<>();
         final List<Runnable> commitHandlers = new ArrayList<>();
         LogSlot content = LogSlot.getDefaultInstance();
         long sizeBytes;
@@ -46,6 +51,10 @@ final class SlotPipeline {
         Slot(long number) {
             this.number = number;
         }
+
+        boolean isEmpty() {
+            return sections.isEmpty() && records.isEmpty();
+        }
     }
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SlotPipeline.class);
@@ -59,6 +68,9 @@ final class SlotPipeline {
     /** Bounds the memory that an entry takes beyond its rows. */
     private static final long ENTRY_OVERHEAD_BYTES = 128;
 
+    /** Such a message has at most 1.5 KiB. */
+    private static final int RECENT_REQUESTS_PER_MESSAGE = 32;
+
     private static final int MIN_CHECKPOINT_SLOT_COUNT = 16;
     private static final int MAX_CHECKPOINT_SLOT_COUNT = 128;
     private static final int LOG_BYTES_PER_CHECKPOINT_BYTE = 16;
@@ -68,6 +80,7 @@ final class SlotPipeline {
 
     private final LeaderTerm term;
     private final Map<ShardId, StreamShard> shards;
+    private final DeduplicationIndex index;
     private final Consumer<LogSlot> commitListener;
     private final SlotBudget budget;
     private final SlotUploader uploader;
@@ -77,6 +90,7 @@ final class SlotPipeline {
     private boolean isSealScheduled;
     private long uncommittedBytes;
     private long storedBytes;
+    private String lastCheckpointIndexName;
     private long lastCheckpointSlot;
     private long lastCheckpointBytes;
     private long lastCheckpointNeededSlot;
@@ -87,9 +101,15 @@ final class SlotPipeline {
     private long committedEndSlot;
     private long lastCommitNanos;
 
-    SlotPipeline(LeaderTerm term, Map<ShardId, StreamShard> shards, long firstSlot, Consumer<LogSlot> commitListener) {
+    SlotPipeline(
+            LeaderTerm term,
+            Map<ShardId, StreamShard> shards,
+            DeduplicationIndex index,
+            long firstSlot,
+            Consumer<LogSlot> commitListener) {
         this.term = term;
         this.shards = shards;
+        this.index = index;
         this.commitListener = commitListener;
         budget = new SlotBudget(
                 term.loop::getNanoTime, term.configuration.minSlotInterval(), term.configuration.putsPerSecond());
@@ -99,6 +119,7 @@ final class SlotPipeline {
         lastCommitNanos = term.loop.getNanoTime();
         lastCheckpointSlot = firstSlot - MAX_CHECKPOINT_SLOT_COUNT;
         lastCheckpointNanos = lastCommitNanos;
+        lastCheckpointIndexName = index.getCheckpointName();
     }
 
     /** Returns the slot of the next entry. */
@@ -141,6 +162,16 @@ final class SlotPipeline {
         return uncommittedBytes >= MAX_UNCOMMITTED_BYTES;
     }
 
+    /** Adds {@code record} to the open slot and to the deduplication index. */
+    void addRecord(CommitRecord record) {
+        openSlot.records.add(record);
+        openSlot.sizeBytes += ENTRY_OVERHEAD_BYTES;
+        openSlot.mayUseReserve = false;
+        uncommittedBytes += ENTRY_OVERHEAD_BYTES;
+        hasUntrimmableEntries = true;
+        index.addRecord(record);
+    }
+
     /** Call {@link #runAfterCommit} after the last entry of a request. */
     void addEntry(ShardId shard, LogEntry entry) {
         openSlot.sections.computeIfAbsent(shard, _ -> LogSection.newBuilder()).addEntries(entry);
@@ -172,9 +203,8 @@ final class SlotPipeline {
 
     /** Runs {@code handler} once every entry added so far is committed. */
     void runAfterCommit(Runnable handler) {
-        Slot lastSlot = !openSlot.sections.isEmpty()
-                ? openSlot
-                : unsentSlots.isEmpty() ? sentSlots.peekLast() : unsentSlots.peekLast();
+        Slot lastSlot =
+                !openSlot.isEmpty() ? openSlot : unsentSlots.isEmpty() ? sentSlots.peekLast() : unsentSlots.peekLast();
         if (lastSlot == null) {
             handler.run();
         } else {
@@ -190,7 +220,7 @@ final class SlotPipeline {
 
     /** A shard without credit causes no slot, so a change of credit may need one of its own. */
     void logCredits() {
-        if (openSlot.sections.isEmpty()
+        if (openSlot.isEmpty()
                 && sentSlots.isEmpty()
                 && term.findRefusal().isEmpty()
                 && shards.values().stream().anyMatch(shard -> shard.hasUnloggedCredit)) {
@@ -207,19 +237,25 @@ final class SlotPipeline {
             return;
         }
         OptionalLong neededSlot = findNeededSlot();
-        if (neededSlot.isEmpty()
+        boolean advancesStartSlot = neededSlot.isEmpty()
                 ? hasUntrimmableEntries
                 : neededSlot.getAsLong() > lastCheckpointNeededSlot
                         && term.hasElapsed(lastCheckpointNanos, MAX_CHECKPOINT_AGE)
-                        && SafetyRule.SLOW_STREAM_WRITES_CHECKPOINTS.isEnforced()) {
+                        && SafetyRule.SLOW_STREAM_WRITES_CHECKPOINTS.isEnforced();
+        if (advancesStartSlot || hasNewIndexCheckpoint()) {
             hasUntrimmableEntries = neededSlot.isPresent();
             sealSlot(true);
             advanceSlots();
         }
     }
 
+    private boolean hasNewIndexCheckpoint() {
+        return !index.getCheckpointName().equals(lastCheckpointIndexName);
+    }
+
     private LogCheckpoint createCheckpoint() {
         return LogCheckpoint.newBuilder()
+                .setIndexName(index.getCheckpointName())
                 .addAllShards(
                         shards.values().stream().map(StreamShard::toMessage).toList())
                 .build();
@@ -240,12 +276,12 @@ final class SlotPipeline {
         while (!unsentSlots.isEmpty() && sentSlots.size() < maxInFlightCount) {
             sendSlot(unsentSlots.removeFirst());
         }
-        if (!isSealScheduled && !openSlot.sections.isEmpty() && sentSlots.size() < maxInFlightCount) {
+        if (!isSealScheduled && !openSlot.isEmpty() && sentSlots.size() < maxInFlightCount) {
             isSealScheduled = true;
             // Even a delay of zero lets the requests that are already queued on the loop join the slot.
             term.scheduleTask(budget.getDelay(), () -> {
                 isSealScheduled = false;
-                if (!openSlot.sections.isEmpty()) {
+                if (!openSlot.isEmpty()) {
                     sealSlot(isCheckpointDue());
                     advanceSlots();
                 }
@@ -260,15 +296,43 @@ final class SlotPipeline {
         long slotCount = openSlot.number - lastCheckpointSlot;
         long sizeBytes = bytesSinceCheckpoint + openSlot.sizeBytes;
         return slotCount >= MAX_CHECKPOINT_SLOT_COUNT
+                || hasNewIndexCheckpoint()
                 || sizeBytes >= MAX_CHECKPOINT_DISTANCE_BYTES
                 || (slotCount >= MIN_CHECKPOINT_SLOT_COUNT
                         && sizeBytes >= LOG_BYTES_PER_CHECKPOINT_BYTE * lastCheckpointBytes);
     }
 
+    /** Adds the index's recent requests to the open slot. Returns the number of slots that it has sealed to keep them small. */
+    private int addRecentRequests() {
+        boolean isStoreFull = term.findRefusal().isPresent();
+        int slotCount = 0;
+        long requestBytes = 0;
+        for (RecentRequests requests : index.listRecentRequests(RECENT_REQUESTS_PER_MESSAGE)) {
+            if (isStoreFull
+                    && openSlot.sizeBytes + requestBytes + requests.getSerializedSize() > FULL_STORE_SLOT_BYTES) {
+                sealSlot(false);
+                slotCount++;
+                requestBytes = 0;
+            }
+            openSlot.recentRequests.add(requests);
+            requestBytes += requests.getSerializedSize();
+        }
+        if (isStoreFull
+                && requestBytes > 0
+                && openSlot.sizeBytes + requestBytes + createCheckpoint().getSerializedSize() > FULL_STORE_SLOT_BYTES) {
+            sealSlot(false);
+            slotCount++;
+        }
+        return slotCount;
+    }
+
     private void sealSlot(boolean hasCheckpoint) {
+        int requestSlotCount =
+                hasCheckpoint && SafetyRule.LOG_CHECKPOINT_HOLDS_RECENT_REQUESTS.isEnforced() ? addRecentRequests() : 0;
         Slot slot = openSlot;
         openSlot = new Slot(slot.number + 1);
-        LogSlot.Builder content = LogSlot.newBuilder();
+        LogSlot.Builder content =
+                LogSlot.newBuilder().addAllRecords(slot.records).addAllRecentRequests(slot.recentRequests);
         slot.sections.forEach((id, section) -> content.addSections(section.setShard(id)
                 .setSlot(slot.number)
                 .setVolume(requireNonNull(shards.get(id)).getVolume())));
@@ -277,12 +341,19 @@ final class SlotPipeline {
         }
         bytesSinceCheckpoint += slot.sizeBytes;
         if (hasCheckpoint) {
-            content.setCheckpoint(createCheckpoint());
+            content.setCheckpoint(createCheckpoint().toBuilder().setRequestSlotCount(requestSlotCount));
             slot.neededSlot = findNeededSlot().orElse(slot.number);
+            if (SafetyRule.TRIMMING_KEEPS_SLOTS_OF_RECENT_REQUESTS.isEnforced()) {
+                slot.neededSlot = Math.min(slot.neededSlot, slot.number - requestSlotCount);
+            }
+            lastCheckpointIndexName = index.getCheckpointName();
             lastCheckpointNeededSlot = slot.neededSlot;
             lastCheckpointNanos = term.loop.getNanoTime();
             lastCheckpointSlot = slot.number;
-            lastCheckpointBytes = content.getCheckpoint().getSerializedSize();
+            lastCheckpointBytes = content.getCheckpoint().getSerializedSize()
+                    + slot.recentRequests.stream()
+                            .mapToLong(RecentRequests::getSerializedSize)
+                            .sum();
             bytesSinceCheckpoint = 0;
         }
         slot.content = content.build();

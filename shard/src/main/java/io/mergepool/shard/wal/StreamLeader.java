@@ -10,6 +10,7 @@ import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StreamRecord;
+import io.mergepool.shard.ledger.DeduplicationIndex;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -37,7 +38,8 @@ final class StreamLeader {
             CommitAdmission commits,
             StreamAdmission admission,
             SectionDelivery delivery,
-            StreamTrimmer trimmer) {}
+            StreamTrimmer trimmer,
+            IndexCheckpointer indexCheckpointer) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(StreamLeader.class);
     /** In leader timeouts. */
@@ -130,11 +132,22 @@ final class StreamLeader {
         recoveryError = null;
         Map<ShardId, StreamShard> shards = recovered.shards();
         SectionDelivery delivery = new SectionDelivery(term, shards, recovered.endSlot());
-        SlotPipeline pipeline = new SlotPipeline(term, shards, recovered.endSlot(), delivery::addCommittedSlot);
+        IndexCheckpointer indexCheckpointer = recovered.indexCheckpointer();
+        DeduplicationIndex index = indexCheckpointer.getIndex();
+        SlotPipeline pipeline = new SlotPipeline(term, shards, index, recovered.endSlot(), slot -> {
+            delivery.addCommittedSlot(slot);
+            indexCheckpointer.handleCommittedSlot(slot);
+        });
         CommitAdmission commits =
-                new CommitAdmission(term, shards, pipeline, new OwnerDemands(term, localDemandListener));
+                new CommitAdmission(term, shards, pipeline, index, new OwnerDemands(term, localDemandListener));
         StreamAdmission admission = new StreamAdmission(term, shards, pipeline, commits);
-        parts = new Parts(pipeline, commits, admission, delivery, new StreamTrimmer(term, shards, pipeline, admission));
+        parts = new Parts(
+                pipeline,
+                commits,
+                admission,
+                delivery,
+                new StreamTrimmer(term, shards, pipeline, admission),
+                indexCheckpointer);
         if (isResigning) {
             clearLeader(parts);
         }
@@ -162,10 +175,12 @@ final class StreamLeader {
             parts.pipeline().logCredits();
             parts.delivery().handleTick();
             parts.trimmer().handleTick();
+            parts.indexCheckpointer().handleTick();
             // A slot in flight is in memory both as entries and encoded.
             memory.setBytes(2 * parts.pipeline().getUncommittedBytes()
                     + parts.commits().getWaitingBytes()
-                    + parts.delivery().computeBufferedBytes());
+                    + parts.delivery().computeBufferedBytes()
+                    + parts.indexCheckpointer().getIndex().estimateMemoryBytes());
         }
         term.scheduleTask(term.configuration.getTickInterval(), this::handleTick);
     }
@@ -196,12 +211,26 @@ final class StreamLeader {
             call.result().completeExceptionally(recoveryError);
         } else if (serving == null
                 || isResigning
-                || ((request.getFetch().getIsForRead() || request.getFetch().getIsForStatus())
+                || ((request.getFetch().getIsForRead()
+                                || request.getFetch().getIsForStatus()
+                                || request.hasIndexQuery())
                         && SafetyRule.LEADER_CONFIRMS_READS_UNDER_LEASE.isEnforced()
                         && !lease.confirmRead(call.earlierRenewalCount()))) {
             waitingCalls.add(call);
         } else if (request.hasCommit()) {
             serving.commits().handleCommit(request, call.result());
+        } else if (request.hasIndexQuery()) {
+            term.handleRead(
+                    serving.indexCheckpointer().getIndex().findValue(request.getIndexQuery()),
+                    value -> serving.pipeline()
+                            .runAfterCommit(() -> call.result()
+                                    .complete(LogResponse.newBuilder()
+                                            .setIndexValue(value)
+                                            .build())),
+                    error -> call.result()
+                            .complete(LogResponse.newBuilder()
+                                    .setRefusal(CommitMessages.createRefusal(error))
+                                    .build()));
         } else if (request.hasOwnerAppend()) {
             serving.admission().appendForOwner(request.getOwnerAppend(), call.result());
             serving.admission().resumeDeferredAppends();

@@ -27,12 +27,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** The start of a term: it fences the previous leader's slots and rebuilds the shards' state from the last checkpoint. */
+/** The start of a term: it fences the previous leader's slots and rebuilds the stream's state from the last checkpoint. */
 final class StreamRecovery {
     /** @param endSlot the first slot of the new term */
-    record Result(Map<ShardId, StreamShard> shards, long endSlot) {}
+    record Result(Map<ShardId, StreamShard> shards, IndexCheckpointer indexCheckpointer, long endSlot) {}
 
     static final byte[] FENCE = StoredMessages.encodeMessage(LogSlot.getDefaultInstance());
 
@@ -57,12 +58,15 @@ final class StreamRecovery {
     }
 
     CompletableFuture<Result> recoverStream() {
-        return findEndSlot()
-                .thenCompose(endSlot -> readToCheckpoint(endSlot)
-                        .thenCompose(_ -> completeAdoptedSlots(endSlot))
-                        .thenCompose(_ -> term.editRecord(record -> record.addSegments(
-                                LogSegment.newBuilder().setTerm(term.number).setFirstSlot(endSlot))))
-                        .thenApply(_ -> new Result(replaySlots(), endSlot)));
+        return findEndSlot().thenCompose(endSlot -> readToCheckpoint(endSlot).thenCompose(_ -> startSegment(endSlot)));
+    }
+
+    private CompletableFuture<Result> startSegment(long endSlot) {
+        IndexCheckpointer indexCheckpointer = new IndexCheckpointer(term, lastSlots);
+        return completeAdoptedSlots(endSlot)
+                .thenCompose(_ -> term.editRecord(record -> record.addSegments(
+                        LogSegment.newBuilder().setTerm(term.number).setFirstSlot(endSlot))))
+                .thenApply(_ -> new Result(replaySlots(), indexCheckpointer, endSlot));
     }
 
     private CompletableFuture<Long> findEndSlot() {
@@ -158,14 +162,27 @@ final class StreamRecovery {
         }
         // The failed read of a slot before the checkpoint does not matter here.
         return HostContext.combineFutures(reads).exceptionally(_ -> null).thenCompose(_ -> {
-            for (CompletableFuture<LogSlot> read : reads) {
-                lastSlots.addFirst(read.join());
-                if (read.join().hasCheckpoint()) {
-                    return CompletableFuture.completedFuture(null);
+            for (int index = 0; index < reads.size(); index++) {
+                LogSlot content = reads.get(index).join();
+                lastSlots.addFirst(content);
+                if (content.hasCheckpoint()) {
+                    return readRequestSlots(
+                            endSlot - 1 - index, content.getCheckpoint().getRequestSlotCount());
                 }
             }
             return readToCheckpoint(endSlot - reads.size());
         });
+    }
+
+    /** Reads the recent requests that did not fit in {@code checkpointSlot}. The checkpoint covers all else in their slots. */
+    private CompletableFuture<Void> readRequestSlots(long checkpointSlot, int slotCount) {
+        List<CompletableFuture<LogSlot>> reads = IntStream.rangeClosed(1, slotCount)
+                .mapToObj(distance -> term.slots.readSlot(checkpointSlot - distance))
+                .toList();
+        return HostContext.combineFutures(reads)
+                .thenRun(() -> reads.forEach(read -> lastSlots.addFirst(LogSlot.newBuilder()
+                        .addAllRecentRequests(read.join().getRecentRequestsList())
+                        .build())));
     }
 
     /** The previous leader may have stored only one object of each slot that it had in flight. */

@@ -4,6 +4,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.LogEntry;
+import io.mergepool.protocol.ProducerState;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.ledger.RequestLedger;
 import io.mergepool.shard.ledger.RequestLookup;
@@ -17,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Drops the log entries that repeat a request in the shard's ledger, and records the others there. Event loop only. */
+/**
+ * Drops the blind writes that the shard has applied under a format version before 4, whose leaders kept no deduplication index,
+ * and records replayed requests in the shard's ledger. Event loop only.
+ */
 final class DuplicateFilter {
     private static final Logger LOGGER = LoggerFactory.getLogger(DuplicateFilter.class);
     private static final Duration LEDGER_RETRY_DELAY = Duration.ofSeconds(1);
@@ -50,8 +54,9 @@ final class DuplicateFilter {
     private boolean checkFirstEntry(Deque<LogEntry> uncheckedEntries, List<LogEntry> newEntries) {
         LogEntry entry = uncheckedEntries.getFirst();
         RequestLedger ledger = shard.getLedger();
-        if (entry.hasProducer() && entry.getKind() == LogEntry.Kind.BATCH) {
-            RequestLookup lookup = waitingLookup == null ? new RequestLookup(entry.getProducer()) : waitingLookup;
+        ProducerState request = findCheckedRequest(entry);
+        if (request != null) {
+            RequestLookup lookup = waitingLookup == null ? new RequestLookup(request) : waitingLookup;
             CompletableFuture<Void> read = ledger.readRuns(lookup);
             waitingLookup = read == null ? null : lookup;
             if (read != null) {
@@ -66,13 +71,13 @@ final class DuplicateFilter {
                 });
                 return false;
             }
-            if (ledger.findOutcome(lookup) != null && SafetyRule.OWNER_DROPS_BATCH_LOGGED_TWICE.isEnforced()) {
+            if (ledger.findOutcome(lookup) != null && SafetyRule.OWNER_DROPS_REPEAT_OF_EARLIER_FORMAT.isEnforced()) {
                 context.metrics.duplicateWrites.increment();
                 shard.getBacklog().removeUnflushedRows(entry.getRowCount(), entry.getExpandedBytes());
                 return true;
             }
-            ledger.recordRequest(entry.getProducer());
-        } else if (entry.hasProducer()
+        }
+        if (entry.hasProducer()
                 && !shard.getLog().isOwnEntry(entry)
                 && SafetyRule.TAKEOVER_RECOVERS_REQUEST_IDS.isEnforced()) {
             ledger.recordRequest(entry.getProducer());
@@ -85,7 +90,17 @@ final class DuplicateFilter {
     /** Starts the reads of all entries at once, so that they do not wait for the store one after another. */
     void prefetchLedger(Deque<LogEntry> uncheckedEntries) {
         for (LogEntry entry : uncheckedEntries) {
-            var _ = shard.getLedger().readRuns(new RequestLookup(entry.getProducer()));
+            ProducerState request = findCheckedRequest(entry);
+            if (request != null) {
+                var _ = shard.getLedger().readRuns(new RequestLookup(request));
+            }
         }
+    }
+
+    private static @Nullable ProducerState findCheckedRequest(LogEntry entry) {
+        if (entry.hasLegacyRequest()) {
+            return entry.getLegacyRequest();
+        }
+        return entry.hasProducer() && entry.getKind() == LogEntry.Kind.BATCH ? entry.getProducer() : null;
     }
 }

@@ -30,6 +30,10 @@ public final class ShardHeadroom {
                 : shard.getBacklog().computeCredit();
     }
 
+    public boolean hasEmptyLedger() {
+        return shard.getLedger().isEmpty();
+    }
+
     /** Returns false while {@code request} has to wait for the shard to catch up, or for a read of its ledger. */
     public boolean canAnswerDemand(ProducerState request) {
         return !shard.getApplier().isBehind()

@@ -20,7 +20,7 @@ class WaitingCommitsTest {
                 .addWritesBuilder()
                 .addBatchesBuilder()
                 .setRows(ByteString.copyFrom(new byte[sizeBytes]));
-        return new PendingCommit(request.build(), new CompletableFuture<>(), ++lastDemandId, 0);
+        return new PendingCommit(request.build(), null, new CompletableFuture<>(), ++lastDemandId, 0);
     }
 
     @Test

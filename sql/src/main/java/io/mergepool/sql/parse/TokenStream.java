@@ -32,6 +32,7 @@ final class TokenStream {
     private int parenthesisDepth;
     private int recursionDepth;
     private int parameterCount;
+    private boolean hasReadSelect;
 
     TokenStream(String sql) {
         this.sql = sql;
@@ -58,6 +59,7 @@ final class TokenStream {
         lookahead.removeFirst();
         previousEnd = token.end();
         parameterCount += token.matches("?") ? 1 : 0;
+        hasReadSelect |= token.matches("SELECT");
         parenthesisDepth += token.matches("(") ? 1 : token.matches(")") ? -1 : 0;
         if (parenthesisDepth > SqlLimits.MAX_PARENTHESIS_DEPTH) {
             throw createInvalidArgument(
@@ -69,6 +71,10 @@ final class TokenStream {
     /** Returns the number of '?' tokens read so far. */
     int getParameterCount() {
         return parameterCount;
+    }
+
+    boolean hasReadSelect() {
+        return hasReadSelect;
     }
 
     boolean isAt(String... keywords) {

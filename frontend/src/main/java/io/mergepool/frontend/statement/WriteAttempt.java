@@ -1,0 +1,118 @@
+package io.mergepool.frontend.statement;
+
+import io.grpc.Context;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.protocol.CommitOutcome;
+import io.mergepool.protocol.CommitRecord;
+import io.mergepool.protocol.FailedAttempts;
+import io.mergepool.protocol.RequestId;
+import io.mergepool.query.Session;
+import io.mergepool.query.TableDefinition;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * One attempt of a blind write with a client's request id. Each attempt ends in the log, with its rows or with its final error,
+ * so the leader can stop the attempts that such an error has ended; see docs/protocol.md.
+ *
+ * @param requestId has the fingerprint of a statement, and none for an ingest
+ * @param tableName as the request spells it
+ * @param attemptNumber higher for each attempt that the client sends later
+ * @param cancellationReader completes when {@code session} shows any cancellation that the client has sent before the call
+ */
+public record WriteAttempt(
+        Session session,
+        RequestId requestId,
+        String tableName,
+        OptionalLong attemptNumber,
+        Supplier<CompletableFuture<Void>> cancellationReader) {
+    /** Returns whether {@code error} must be logged before the client receives it. The log may be what is damaged. */
+    public static boolean endsOtherAttempts(MergepoolException error) {
+        return !error.getCode().isRetriable()
+                && error.getCode() != ErrorCode.CORRUPT_DATA
+                && SafetyRule.FINAL_ERROR_OF_BLIND_WRITE_IS_LOGGED.isEnforced();
+    }
+
+    /** @param contentId {@link #requestId} with the fingerprint of {@code rows} */
+    CompletableFuture<Void> commitIngest(TableDefinition table, RowBatch rows, RequestId contentId) {
+        CommitRecord.Builder header = createHeader();
+        header.getRequestBuilder().setTableId(table.tableId());
+        return commitRows(table, rows, contentId, header).thenRun(() -> {});
+    }
+
+    /** Returns the outcome of the first attempt that was committed. */
+    CompletableFuture<CommitOutcome> commitStatement(TableDefinition table, RowBatch rows) {
+        return commitRows(table, rows, requestId, createHeader().setTableId(table.tableId()));
+    }
+
+    private CompletableFuture<CommitOutcome> commitRows(
+            TableDefinition table, RowBatch rows, RequestId contentId, CommitRecord.Builder header) {
+        header.getOutcomeBuilder().setRowCount(rows.rowCount());
+        return commitUnlessEnded(
+                header,
+                record -> session.writeWithMemory(
+                        rows, () -> session.warehouse().commitRows(table, rows, contentId, record)));
+    }
+
+    private CompletableFuture<CommitOutcome> commitUnlessEnded(
+            CommitRecord.Builder header, Function<CommitRecord, CompletableFuture<CommitOutcome>> sender) {
+        // A large batch must not be encoded on the connection's thread.
+        Executor resendExecutor = Context.current().fixedContextExecutor(Thread::startVirtualThread);
+        session.checkNotCancelled();
+        return sender.apply(header.build()).thenCompose(outcome -> {
+            if (!outcome.hasFailedAttempts()) {
+                return CompletableFuture.completedFuture(outcome);
+            }
+            checkAttemptNumber(outcome.getFailedAttempts());
+            header.setCheckedFailureCount(outcome.getFailedAttempts().getFailureCount());
+            return cancellationReader.get().thenComposeAsync(_ -> commitUnlessEnded(header, sender), resendExecutor);
+        });
+    }
+
+    private void checkAttemptNumber(FailedAttempts failures) {
+        if (attemptNumber.isPresent() && attemptNumber.getAsLong() < failures.getAttemptNumber()) {
+            throw new MergepoolException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "attempt_number=%d is below %d, with which batch_number=%d has received a final error"
+                            .formatted(
+                                    attemptNumber.getAsLong(),
+                                    failures.getAttemptNumber(),
+                                    requestId.getBatchNumber()));
+        }
+    }
+
+    public CompletableFuture<Void> commitIngestFailure() {
+        CommitRecord.Builder header = createFailureHeader();
+        // No table has this id.
+        header.getRequestBuilder().setTableId(0);
+        return session.warehouse().commitHeader(requestId, header.build()).thenRun(() -> {});
+    }
+
+    /** Returns the failures, or the outcome of an attempt that was committed. */
+    CompletableFuture<CommitOutcome> commitStatementFailure() {
+        return session.warehouse().commitHeader(requestId, createFailureHeader().build());
+    }
+
+    /** Leaves the statement to its StatementRecord, unless an attempt was committed. */
+    CompletableFuture<CommitOutcome> commitUseOfStatementRecord() {
+        return commitUnlessEnded(
+                createHeader().setOutcome(CommitOutcome.newBuilder().setUsesStatementRecord(true)),
+                record -> session.warehouse().commitHeader(requestId, record));
+    }
+
+    private CommitRecord.Builder createFailureHeader() {
+        return createHeader()
+                .setOutcome(CommitOutcome.newBuilder()
+                        .setFailedAttempts(FailedAttempts.newBuilder().setAttemptNumber(attemptNumber.orElse(0))));
+    }
+
+    private CommitRecord.Builder createHeader() {
+        return CommitRecord.newBuilder().setTableName(tableName);
+    }
+}
