@@ -2,6 +2,7 @@ package io.mergepool.shard.wal;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.ErrorReason;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.EncodedBatch;
 import io.mergepool.protocol.CommitRefusal;
@@ -26,6 +27,7 @@ public final class CommitMessages {
     public static CommitRefusal createRefusal(MergepoolException error) {
         return CommitRefusal.newBuilder()
                 .setErrorCode(error.getCode().name())
+                .setErrorReason(error.getReason().name())
                 .setMessage(String.valueOf(error.getMessage()))
                 .setRetryAfterMillis(error.getRetryAfter().toMillis())
                 .build();
@@ -34,6 +36,7 @@ public final class CommitMessages {
     public static MergepoolException createError(CommitRefusal refusal) {
         return new MergepoolException(
                 ErrorCode.valueOf(refusal.getErrorCode()),
+                ErrorReason.valueOf(refusal.getErrorReason()),
                 refusal.getMessage(),
                 null,
                 Duration.ofMillis(refusal.getRetryAfterMillis()));
