@@ -1,8 +1,16 @@
 package io.mergepool.common;
 
-/** Distinguishes errors with the same {@link ErrorCode} that a node handles differently. Clients do not receive it. */
+/** Distinguishes errors with the same {@link ErrorCode} that a node handles differently, or that have their own SQLSTATE. */
 public enum ErrorReason {
     UNSPECIFIED,
+    SYNTAX_ERROR,
+    UNSUPPORTED_FEATURE,
+    UNDEFINED_COLUMN,
+    /** Text is not a value of the type that it is converted to. */
+    INVALID_TEXT,
+    VALUE_OUT_OF_RANGE,
+    DIVISION_BY_ZERO,
+    NOT_NULL_VIOLATION,
     /** The leader has refused a statement's record because of a change since its snapshot. Evaluate the statement again. */
     CONFLICT,
     /** An owner no longer has, or never had, a shard's state at the commit position of a query. */

@@ -17,9 +17,8 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.ValueLimits;
-import io.mergepool.frontend.statement.WriteAttempt;
+import io.mergepool.frontend.statement.StatementCaller;
 import io.mergepool.protocol.RequestId;
-import io.mergepool.query.Session;
 import io.mergepool.query.TenantAccess;
 import io.mergepool.query.Warehouse;
 import java.util.Map;
@@ -44,22 +43,18 @@ public final class CallAuthenticator implements ServerInterceptor {
 
     private final Warehouse warehouse;
 
-    record Caller(TenantAccess access, Metadata headers, Optional<ClientPinger> pinger) {
-        /** Completes when the call is marked as cancelled if its client has cancelled it before now. */
-        CompletableFuture<Void> readCancellations() {
+    record Caller(TenantAccess access, Metadata headers, Optional<ClientPinger> pinger) implements StatementCaller {
+        @Override
+        public CompletableFuture<Void> readCancellations() {
             return pinger.map(ClientPinger::sendPing).orElseGet(() -> CompletableFuture.completedFuture(null));
-        }
-
-        WriteAttempt createWriteAttempt(Session session, RequestId requestId, String tableName) {
-            return new WriteAttempt(session, requestId, tableName, findAttemptNumber(), this::readCancellations);
         }
 
         String tenantName() {
             return access.getTenantName();
         }
 
-        /** Returns the number by which the client orders the attempts of a request. */
-        OptionalLong findAttemptNumber() {
+        @Override
+        public OptionalLong findAttemptNumber() {
             String text = headers.get(ATTEMPT_NUMBER_KEY);
             if (text == null) {
                 return OptionalLong.empty();

@@ -19,6 +19,7 @@ import io.mergepool.format.batch.RowBatch;
 import io.mergepool.frontend.arrow.ArrowResultEncoder;
 import io.mergepool.frontend.arrow.ArrowSchemas;
 import io.mergepool.frontend.statement.ProducerNumbers;
+import io.mergepool.frontend.statement.StatementCache;
 import io.mergepool.frontend.statement.UpdateServices;
 import io.mergepool.protocol.ProducerReference;
 import io.mergepool.protocol.StatementHandle;
@@ -58,6 +59,7 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
 
     private final BiFunction<String, BooleanSupplier, Session> sessionFactory;
     private final StatementCache statements;
+    private final EncoderCache encoders = new EncoderCache();
     private final UpdateServices updateServices;
     private final IdleStreamMonitor idleMonitor;
 
@@ -119,13 +121,13 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
                 Session session = createSession();
                 if (isQuery(session, handle)) {
                     List<Column> columns = listResultColumns(session, handle);
-                    info.setSchema(statements.getEncoder(columns).getSchemaMessage());
+                    info.setSchema(encoders.getEncoder(columns).getSchemaMessage());
                     command = Any.pack(AnnouncedColumns.addToHandle(
                             handle, columns, CallAuthenticator.getCaller().headers()));
                 } else {
                     // An update runs now: a client that needs no result may never use the ticket.
                     command = RowCountTickets.createTicket(executeUpdate(session, handle));
-                    info.setSchema(statements.getEncoder(List.of()).getSchemaMessage());
+                    info.setSchema(encoders.getEncoder(List.of()).getSchemaMessage());
                 }
             }
             info.addEndpointBuilder().getTicketBuilder().setTicket(command.toByteString());
@@ -140,6 +142,7 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
     private long executeUpdate(Session session, StatementHandle handle) {
         return statements.executeUpdate(
                 session,
+                CallAuthenticator.getCaller(),
                 getUpdateServices(),
                 handle.getSql(),
                 listParameterRows(handle),
@@ -149,7 +152,7 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
 
     /** Uses neither the query engine nor a memory reservation, whose errors would claim that the update changed nothing. */
     private List<Flight.FlightData> encodeRowCount(long rowCount) {
-        ArrowResultEncoder encoder = statements.getEncoder(List.of());
+        ArrowResultEncoder encoder = encoders.getEncoder(List.of());
         List<Flight.FlightData> messages = Lists.newArrayList(encoder.getSchemaData());
         encoder.encodeBatch(new RowBatch(1, List.of(Batches.computeColumn(ColumnType.BIGINT, 1, _ -> rowCount)), null))
                 .forEachRemaining(messages::add);
@@ -173,7 +176,7 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
     }
 
     private ByteString getResultSchema(Session session, StatementHandle handle) {
-        return statements.getEncoder(listResultColumns(session, handle)).getSchemaMessage();
+        return encoders.getEncoder(listResultColumns(session, handle)).getSchemaMessage();
     }
 
     @Override
@@ -231,14 +234,14 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
                 AnnouncedColumns.checkColumns(handle, columns);
                 BatchIterator batches =
                         statements.runQueries(session, handle.getSql(), listParameterRows(handle), columns);
-                QueryResult.openResult(session, batches, statements.getEncoder(columns), stream, idleMonitor)
+                QueryResult.openResult(session, batches, encoders.getEncoder(columns), stream, idleMonitor)
                         .startStreaming();
                 return;
             }
             statements
                     .runQuery(session, handle.getSql(), SqlValues.fromMessages(handle.getParametersList()), plan -> {
                         AnnouncedColumns.checkColumns(handle, plan.columns());
-                        ArrowResultEncoder encoder = statements.getEncoder(plan.columns());
+                        ArrowResultEncoder encoder = encoders.getEncoder(plan.columns());
                         return QueryResult.openResult(
                                 session,
                                 session.executeQuery(plan.plan(), handle.getSql()),
@@ -341,7 +344,7 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
                 .setDatasetSchema(
                         isUpdate
                                 ? ByteString.EMPTY
-                                : statements.getEncoder(description.columns()).getSchemaMessage())
+                                : encoders.getEncoder(description.columns()).getSchemaMessage())
                 .setIsUpdate(isUpdate)
                 .build();
         return Flight.Result.newBuilder()

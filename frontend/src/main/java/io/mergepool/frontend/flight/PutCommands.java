@@ -6,6 +6,7 @@ import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.mergepool.frontend.arrow.ArrowStreamDecoder;
+import io.mergepool.frontend.statement.StatementCache;
 import io.mergepool.frontend.statement.UpdateServices;
 import io.mergepool.frontend.statement.WriteAttempt;
 import io.mergepool.memory.MemoryReservation;
@@ -89,7 +90,7 @@ record PutCommands(
 
     private DoPutUpdateResult executeUpdate(String sql, List<@Nullable Object[]> parameterRows, BitSet uint64Indexes) {
         long rowCount = statements.executeUpdate(
-                session, services, sql, parameterRows, uint64Indexes, caller.findRequestId(Map.of()));
+                session, caller, services, sql, parameterRows, uint64Indexes, caller.findRequestId(Map.of()));
         return DoPutUpdateResult.newBuilder().setRecordCount(rowCount).build();
     }
 

@@ -2,6 +2,7 @@ package io.mergepool.frontend.statement;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
+import io.mergepool.common.ErrorReason;
 import io.mergepool.format.Column;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.RowBatch;
@@ -33,15 +34,17 @@ public final class RowValidator {
             for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
                 if (vector.isNull(rowIndex)
                         && (isKey || schema.isVersionColumn(columnIndex) || !rows.isTombstone(rowIndex))) {
-                    throw createInvalidArgument("%s: %s %s cannot be NULL or absent"
-                            .formatted(
-                                    describeRow.apply(rowIndex),
-                                    isKey
-                                            ? "key column"
-                                            : schema.isVersionColumn(columnIndex)
-                                                    ? "version column"
-                                                    : "NOT NULL column",
-                                    column.name()));
+                    throw createInvalidArgument(
+                            ErrorReason.NOT_NULL_VIOLATION,
+                            "%s: %s %s cannot be NULL or absent"
+                                    .formatted(
+                                            describeRow.apply(rowIndex),
+                                            isKey
+                                                    ? "key column"
+                                                    : schema.isVersionColumn(columnIndex)
+                                                            ? "version column"
+                                                            : "NOT NULL column",
+                                            column.name()));
                 }
             }
         }

@@ -3,6 +3,7 @@ package io.mergepool.query.value;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import com.google.common.base.CharMatcher;
+import io.mergepool.common.ErrorReason;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.vector.Values;
@@ -294,13 +295,16 @@ public final class Casts {
         try {
             return TIMESTAMP_PARSER.parse(value.toString().strip());
         } catch (DateTimeException error) {
-            throw createInvalidArgument("%s is not a valid %s; expected YYYY-MM-DD[ hh:mm:ss[.ffffff]]"
-                    .formatted(SqlErrors.quoteValue(value), type));
+            throw createInvalidArgument(
+                    ErrorReason.INVALID_TEXT,
+                    "%s is not a valid %s; expected YYYY-MM-DD[ hh:mm:ss[.ffffff]]"
+                            .formatted(SqlErrors.quoteValue(value), type));
         }
     }
 
     private static MergepoolException createCastError(Object value, ColumnType type) {
         return createInvalidArgument(
+                ErrorReason.VALUE_OUT_OF_RANGE,
                 "Type %s cannot hold the value %s".formatted(type, SqlErrors.quoteValue(formatValue(value))));
     }
 }

@@ -3,6 +3,7 @@ package io.mergepool.query.value;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.ErrorReason;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.query.SqlLimits;
 
@@ -16,8 +17,12 @@ public final class SqlErrors {
         return new MergepoolException(ErrorCode.INVALID_ARGUMENT, message);
     }
 
+    public static MergepoolException createInvalidArgument(ErrorReason reason, String message) {
+        return new MergepoolException(ErrorCode.INVALID_ARGUMENT, reason, message);
+    }
+
     public static MergepoolException createUnsupported(String feature) {
-        return createInvalidArgument(feature + " is not supported");
+        return createInvalidArgument(ErrorReason.UNSUPPORTED_FEATURE, feature + " is not supported");
     }
 
     public static void checkExpressionDepth(int depth) {
@@ -34,7 +39,7 @@ public final class SqlErrors {
     /** Returns {@code error} with its message preceded by {@code location}, such as a row and column. */
     public static MergepoolException addLocation(String location, MergepoolException error) {
         return new MergepoolException(
-                error.getCode(), location + ": " + error.getMessage(), error, error.getRetryAfter());
+                error.getCode(), error.getReason(), location + ": " + error.getMessage(), error, error.getRetryAfter());
     }
 
     /** Returns {@code value} in quotes, shortened for use in a message. */

@@ -2,6 +2,7 @@ package io.mergepool.query.value;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
+import io.mergepool.common.ErrorReason;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.Values;
@@ -92,7 +93,7 @@ public final class SqlValues {
                 }
             }
         } catch (NumberFormatException error) {
-            throw createInvalidArgument(SqlErrors.quoteValue(text) + " is not a number");
+            throw createInvalidArgument(ErrorReason.INVALID_TEXT, SqlErrors.quoteValue(text) + " is not a number");
         }
         throw createInvalidArgument("The number " + SqlErrors.quoteValue(text) + " is out of range");
     }

@@ -252,8 +252,8 @@ final class ExpressionParser {
             return parseNumber(tokens.readToken().text());
         } else if (token.kind() == Token.Kind.STRING) {
             return new ExpressionSyntax.UntypedLiteral(tokens.readToken().text());
-        } else if (tokens.acceptText("?")) {
-            return new ExpressionSyntax.Parameter(tokens.getParameterCount() - 1);
+        } else if (token.matches("?") || token.kind() == Token.Kind.PARAMETER) {
+            return new ExpressionSyntax.Parameter(tokens.parseParameter());
         } else if (tokens.acceptText("NULL")) {
             return NULL;
         } else if (token.matches("TRUE") || token.matches("FALSE")) {

@@ -4,22 +4,23 @@ import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import io.mergepool.common.ErrorReason;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.query.value.SqlErrors;
 import java.util.List;
 
 /** Splits SQL into tokens, skipping white space and comments. */
-final class SqlTokenizer {
+public final class SqlTokenizer {
     private static final List<String> LONG_SYMBOLS = List.of("<=", ">=", "<>", "!=", "||", "::");
 
     private final String sql;
     private int index;
 
-    SqlTokenizer(String sql) {
+    public SqlTokenizer(String sql) {
         this.sql = sql;
     }
 
-    Token readToken() {
+    public Token readToken() {
         skipSpaceAndComments();
         int start = index;
         if (index == sql.length()) {
@@ -35,6 +36,10 @@ final class SqlTokenizer {
         }
         if (isDigitAt(index) || (first == '.' && isDigitAt(index + 1))) {
             return readNumber();
+        }
+        if (first == '$' && isDigitAt(index + 1)) {
+            skipWordCharacters();
+            return new Token(Token.Kind.PARAMETER, sql.substring(start, index), "", start, index);
         }
         skipWordCharacters();
         if (index > start) {
@@ -139,8 +144,10 @@ final class SqlTokenizer {
     }
 
     MergepoolException createSyntaxError(int position, String expected, String found) {
-        return createInvalidArgument("Syntax error at %s: expected %s, found %s"
-                .formatted(describePosition(sql, position), expected, found));
+        return createInvalidArgument(
+                ErrorReason.SYNTAX_ERROR,
+                "Syntax error at %s: expected %s, found %s"
+                        .formatted(describePosition(sql, position), expected, found));
     }
 
     static String describePosition(String sql, int position) {

@@ -8,17 +8,19 @@ package io.mergepool.sql.parse;
  * @param start the index of the first character in the SQL text
  * @param end the index after the last character
  */
-record Token(Kind kind, String text, String keyword, int start, int end) {
-    enum Kind {
+public record Token(Kind kind, String text, String keyword, int start, int end) {
+    public enum Kind {
         WORD,
         QUOTED_NAME,
         STRING,
         NUMBER,
+        /** $1, $2 and so on. */
+        PARAMETER,
         SYMBOL,
         END
     }
 
-    boolean matches(String expected) {
+    public boolean matches(String expected) {
         return keyword.equals(expected);
     }
 }

@@ -25,6 +25,8 @@ final class TokenStream {
     private static final Set<String> CLAUSE_WORDS = splitWords(
             "ANTI ASOF END FETCH FOR FULL LEFT LIMIT MINUS NATURAL OFFSET OUTER POSITIONAL QUALIFY RETURNING RIGHT SEMI SET WINDOW");
 
+    private static final int MAX_PARAMETER_NUMBER = 65_535;
+
     private final String sql;
     private final SqlTokenizer tokenizer;
     private final List<Token> lookahead = new ArrayList<>();
@@ -33,6 +35,7 @@ final class TokenStream {
     private int recursionDepth;
     private int parameterCount;
     private boolean hasReadSelect;
+    private boolean hasNumberedParameters;
 
     TokenStream(String sql) {
         this.sql = sql;
@@ -58,7 +61,6 @@ final class TokenStream {
         Token token = peekToken();
         lookahead.removeFirst();
         previousEnd = token.end();
-        parameterCount += token.matches("?") ? 1 : 0;
         hasReadSelect |= token.matches("SELECT");
         parenthesisDepth += token.matches("(") ? 1 : token.matches(")") ? -1 : 0;
         if (parenthesisDepth > SqlLimits.MAX_PARENTHESIS_DEPTH) {
@@ -68,7 +70,24 @@ final class TokenStream {
         return token;
     }
 
-    /** Returns the number of '?' tokens read so far. */
+    /** Reads ? or $n, and returns the index of its value. */
+    int parseParameter() {
+        boolean isNumbered = peekToken().kind() == Token.Kind.PARAMETER;
+        if (parameterCount > 0 && isNumbered != hasNumberedParameters) {
+            throw createSyntaxError("either ? or $n for all parameters");
+        }
+        hasNumberedParameters = isNumbered;
+        Integer number =
+                isNumbered ? Ints.tryParse(peekToken().text().substring(1)) : Integer.valueOf(parameterCount + 1);
+        if (number == null || number < 1 || (isNumbered && number > MAX_PARAMETER_NUMBER)) {
+            throw createSyntaxError("a parameter from $1 to $" + MAX_PARAMETER_NUMBER);
+        }
+        readToken();
+        parameterCount = Math.max(parameterCount, number);
+        return number - 1;
+    }
+
+    /** Returns the number of values that the parameters read so far need. */
     int getParameterCount() {
         return parameterCount;
     }

@@ -1,4 +1,4 @@
-package io.mergepool.frontend.flight;
+package io.mergepool.frontend.statement;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
@@ -11,18 +11,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.TenantSemaphore;
 import io.mergepool.format.Column;
-import io.mergepool.format.ColumnType;
 import io.mergepool.format.batch.BatchIterator;
-import io.mergepool.frontend.arrow.ArrowResultEncoder;
-import io.mergepool.frontend.statement.BoundMutation;
-import io.mergepool.frontend.statement.ConstantInsert;
-import io.mergepool.frontend.statement.Fingerprints;
-import io.mergepool.frontend.statement.MutationCodec;
-import io.mergepool.frontend.statement.PlannedUpdate;
-import io.mergepool.frontend.statement.SessionCatalog;
-import io.mergepool.frontend.statement.UpdateEvaluator;
-import io.mergepool.frontend.statement.UpdateExecution;
-import io.mergepool.frontend.statement.UpdateServices;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.MutationMessage;
@@ -65,18 +54,9 @@ public final class StatementCache {
 
     private static final int MAX_RUNNING_SQL_LENGTH = 1 << 20;
 
-    /** The result of an update that is run as a query. */
-    private static final List<Column> ROW_COUNT_COLUMNS = List.of(new Column("row_count", ColumnType.BIGINT, true));
-
     private final Cache<String, ParsedStatement> statementsBySql = Caffeine.newBuilder()
             .maximumWeight(MAX_TOTAL_WEIGHT)
             .weigher((String sql, ParsedStatement statement) -> ENTRY_WEIGHT + sql.length())
-            .executor(Runnable::run)
-            .build();
-    private final Cache<List<Column>, ArrowResultEncoder> encodersByColumns = Caffeine.newBuilder()
-            .maximumWeight(MAX_TOTAL_WEIGHT)
-            .weigher((List<Column> columns, ArrowResultEncoder encoder) ->
-                    ENTRY_WEIGHT + encoder.getSchemaMessage().size())
             .executor(Runnable::run)
             .build();
 
@@ -95,7 +75,7 @@ public final class StatementCache {
 
     private record TemplateKey(String tenantName, String sql) {}
 
-    ParsedStatement parseStatement(Session session, String sql) {
+    public ParsedStatement parseStatement(Session session, String sql) {
         ParsedStatement statement = statementsBySql.getIfPresent(sql);
         if (statement == null) {
             statement = runPlanningStep(session, sql, () -> SqlParser.parseStatement(sql));
@@ -104,13 +84,8 @@ public final class StatementCache {
         return statement;
     }
 
-    /** @param columns empty for a statement that changes a table */
-    ArrowResultEncoder getEncoder(List<Column> columns) {
-        return encodersByColumns.get(columns.isEmpty() ? ROW_COUNT_COLUMNS : columns, ArrowResultEncoder::new);
-    }
-
-    /** @param parameters null if they are not bound yet */
-    StatementPlanner.Description describeStatement(
+    /** Returns the types of the parameters and the result. {@code parameters} is null if they are not bound yet. */
+    public StatementPlanner.Description describeStatement(
             Session session, String sql, @Nullable Object @Nullable [] parameters) {
         ParsedStatement statement = parseStatement(session, sql);
         return runPlanningStep(
@@ -188,7 +163,7 @@ public final class StatementCache {
     }
 
     /** Applies {@code action} to the plan, and once more to a new plan if a table turns out to have been dropped or altered. */
-    <T> T runQuery(
+    public <T> T runQuery(
             Session session, String sql, @Nullable Object[] parameters, Function<StatementPlan.Query, T> action) {
         Supplier<T> attempt =
                 () -> startStatement(session, sql, () -> action.apply(planQuery(session, sql, parameters)));
@@ -203,7 +178,7 @@ public final class StatementCache {
     }
 
     /** Runs a query for each of {@code parameterRows} in turn, as its result is read. Each must have {@code columns}. */
-    BatchIterator runQueries(
+    public BatchIterator runQueries(
             Session session, String sql, List<@Nullable Object[]> parameterRows, List<Column> columns) {
         return new ConcatenatedResults(Iterators.transform(
                 parameterRows.iterator(),
@@ -220,8 +195,9 @@ public final class StatementCache {
     }
 
     /** Runs a statement that changes a table once for each of {@code parameterRows}, and blocks until that is durable. */
-    long executeUpdate(
+    public long executeUpdate(
             Session session,
+            StatementCaller caller,
             UpdateServices services,
             String sql,
             List<@Nullable Object[]> parameterRows,
@@ -230,12 +206,13 @@ public final class StatementCache {
         if (parameterRows.isEmpty()) {
             return 0;
         }
-        return CallAuthenticator.getAccess()
+        return caller.access()
                 .runStatement(() -> startStatement(
                         session,
                         sql,
                         () -> runUpdate(
                                 session,
+                                caller,
                                 services,
                                 sql,
                                 parameterRows,
@@ -248,11 +225,11 @@ public final class StatementCache {
     /** @param requestId has the statement's fingerprint */
     private long runUpdate(
             Session session,
+            StatementCaller caller,
             UpdateServices services,
             String sql,
             List<@Nullable Object[]> parameterRows,
             @Nullable RequestId requestId) {
-        CallAuthenticator.Caller caller = CallAuthenticator.getCaller();
         Function<Instant, PlannedUpdate> planner = time ->
                 new UpdateEvaluator(session, sql).toPlannedUpdate(planStatement(session, sql, parameterRows, time));
         OptionalLong rowCount = requestId == null

@@ -1,4 +1,4 @@
-package io.mergepool.frontend.flight;
+package io.mergepool.frontend.statement;
 
 import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.batch.RowBatch;
