@@ -3,6 +3,8 @@ package io.mergepool.common;
 /** Distinguishes errors with the same {@link ErrorCode} that a node handles differently, or that have their own SQLSTATE. */
 public enum ErrorReason {
     UNSPECIFIED,
+    /** The catalog with which a request was planned has changed. Plan it again. */
+    STALE_CATALOG,
     SYNTAX_ERROR,
     UNSUPPORTED_FEATURE,
     UNDEFINED_COLUMN,

@@ -1,0 +1,57 @@
+package io.mergepool.shard.catalog;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.ErrorReason;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.protocol.CatalogPrecondition;
+import io.mergepool.protocol.CommitRecord;
+import io.mergepool.protocol.CommitRequest;
+import io.mergepool.protocol.TableWrite;
+import io.mergepool.protocol.TenantTable;
+
+/** Checks that a commit record still has the meaning with which its sender planned it. */
+public final class CatalogPreconditions {
+    private CatalogPreconditions() {}
+
+    /** Throws UNAUTHENTICATED, or NOT_FOUND with the reason STALE_CATALOG, unless the request's catalog_precondition holds. */
+    public static void checkPrecondition(StreamCatalog catalog, CommitRequest request) {
+        CatalogPrecondition precondition = request.getCatalogPrecondition();
+        CommitRecord record = request.getRecord();
+        TenantSnapshot tenant =
+                catalog.getTenant(StreamCatalog.hashTenant(record.getTenantName(), record.getTenantId()));
+        if (!precondition.getTokenHash().isEmpty()
+                && !precondition.getTokenHash().equals(tenant.getMessage().getTokenHash())) {
+            throw new MergepoolException(
+                    ErrorCode.UNAUTHENTICATED,
+                    "The token of tenant %s was rotated, or the tenant deleted, during the call"
+                            .formatted(record.getTenantName()));
+        }
+        long plannedVersion = precondition.getCatalogVersion();
+        for (TableWrite write : request.getWritesList()) {
+            TenantTable table = getTable(tenant, write.getTableId());
+            if (table.getNamesVersion() > plannedVersion) {
+                throw createStaleError("Table %s was renamed, or one of its columns was dropped or renamed"
+                        .formatted(table.getName()));
+            }
+        }
+        for (long tableId : precondition.getReadTableIdsList()) {
+            TenantTable table = getTable(tenant, tableId);
+            if (table.getDefinitionVersion() > plannedVersion) {
+                throw createStaleError("Table %s was altered during the statement".formatted(table.getName()));
+            }
+            if (table.getGeneration() > plannedVersion) {
+                throw createStaleError(
+                        "Partitions of table %s were removed during the statement".formatted(table.getName()));
+            }
+        }
+    }
+
+    private static TenantTable getTable(TenantSnapshot tenant, long tableId) {
+        return tenant.findTable(tableId)
+                .orElseThrow(() -> createStaleError("The table with table_id=%d was dropped".formatted(tableId)));
+    }
+
+    public static MergepoolException createStaleError(String message) {
+        return new MergepoolException(ErrorCode.NOT_FOUND, ErrorReason.STALE_CATALOG, message);
+    }
+}
