@@ -30,7 +30,10 @@ import org.jspecify.annotations.Nullable;
 /** Binds comparisons of values, intervals and rows. */
 final class ComparisonBinder {
     private static final String DESCRIPTION = "A comparison";
-    private static final int MAX_FLAT_ROW_COUNT = 1000;
+
+    /** The cost of one search by hash. A row needs one for each subset of its columns. */
+    private static final int ROW_COMPARISONS_PER_SEARCH = 8;
+
     private static final int MAX_HASHED_COLUMN_COUNT = 6;
     private static final int MAX_RESTRICTION_VALUE_COUNT = 50_000;
 
@@ -116,8 +119,8 @@ final class ComparisonBinder {
     Expression bindAny(ScalarFunction comparison, Operand operand, List<Operand> candidates) {
         if (comparison == ScalarFunction.EQUAL
                 && operand instanceof Operand.Row row
-                && candidates.size() > MAX_FLAT_ROW_COUNT
-                && row.elements().size() <= MAX_HASHED_COLUMN_COUNT) {
+                && row.elements().size() <= MAX_HASHED_COLUMN_COUNT
+                && candidates.size() > ROW_COMPARISONS_PER_SEARCH << row.elements().size()) {
             return bindRowSearch(row.elements(), candidates);
         }
         Operand resolved = operand instanceof Operand.Untyped
