@@ -5,8 +5,12 @@ error that names the object. With the damage on a single blob server's disk, it 
 
 **Cause.** A starting node reads every lease of its group, to find running nodes of earlier releases. Leases are never deleted.
 
-**Open.** Skipping such a lease was rejected, and not implemented: an unreadable lease can be that of a running node, whose reads a change of
-names has to wait for, and whose files a sweep has to keep. Treating it as expired after a timeout would be a new rule of the protocol.
-[operations.md](../docs/operations.md#lost-objects) has the operator's remedy, which it lacked.
+**Rejected.** Skipping such a lease: it can be that of a running node, whose files a sweep has to keep.
 
-**Tests.** `DamagedLeaseTest.startsWithoutAnOperator` is an expected failure. `namesTheLeaseAndStartsOnceItIsDeleted` runs the remedy.
+**Fix.** A lease that fails its checksum counts as one with the longest timeout that a holder stores, 9.9 s. A read of it waits until the holder
+rewrites it or that timeout has passed, and then revokes it with `If-Match`. The replacement lacks the start of a version 1 log, so a shard that
+needs that log fails with an error that names the lease.
+
+**Still open.** If the store answers every read of the object with an error, there is no ETag to replace, and the operator deletes it.
+
+**Tests.** `DamagedLeaseTest.startsWithoutAnOperator` and `LeaseTest.takesDamagedLeaseOnlyAfterLongestTimeout`.

@@ -63,6 +63,10 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <dependency>
+      <groupId>io.mergepool</groupId>
+      <artifactId>mergepool-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -1,13 +1,9 @@
 package io.mergepool.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.client.MergepoolClient;
-import io.mergepool.common.ListenerOptions;
 import io.mergepool.shard.BucketLayout;
-import io.mergepool.testsupport.ExpectedFailure;
 import io.mergepool.testsupport.SlowTest;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -56,21 +52,8 @@ class DamagedLeaseTest {
     }
 
     @Test
-    @ExpectedFailure("A starting node cannot tell that the lease's holder has stopped")
-    void startsWithoutAnOperator() {
-        assertThatCode(() -> group.startNode("second")).doesNotThrowAnyException();
-    }
-
-    /** The procedure of "Lost objects" in docs/operations.md. */
-    @Test
-    void namesTheLeaseAndStartsOnceItIsDeleted() throws Exception {
-        StorageNode refusedNode = group.createNode("second", new ListenerOptions(), 1_000_000);
-        assertThatThrownBy(() -> refusedNode.start(false)).hasMessageContaining(leaseKey);
-        refusedNode.close();
-
-        group.deleteKeys(leaseKey::equals);
-
-        assertThat(group.connect(group.startNode("third"), token).queryRows("SELECT id FROM items"))
+    void startsWithoutAnOperator() throws Exception {
+        assertThat(group.connect(group.startNode("second"), token).queryRows("SELECT id FROM items"))
                 .containsExactly(List.of(1L));
     }
 }

@@ -35,6 +35,8 @@ public final class Lease {
 
     private static final Duration MAX_EXTENDED_TIMEOUT = Duration.ofSeconds(9);
     private static final int EXTENSION_PER_MARGIN = 10;
+    static final Duration MAX_STORED_EXTENDED_TIMEOUT =
+            MAX_EXTENDED_TIMEOUT.plus(MAX_EXTENDED_TIMEOUT.dividedBy(EXTENSION_PER_MARGIN));
 
     private final RetryingStore store;
     private final EventLoop loop;

@@ -1,5 +1,6 @@
 package io.mergepool.store;
 
+import com.google.common.collect.Comparators;
 import io.mergepool.common.EventLoop;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.LeaseRecord;
@@ -19,7 +20,12 @@ public final class LeaseObserver {
      * @param isAbandoned whether it is expired and the silence timeout has passed too
      */
     public record Observation(
-            LeaseRecord lease, String etag, long unchangedNanos, boolean isExpired, boolean isAbandoned) {}
+            LeaseRecord lease, String etag, long unchangedNanos, boolean isExpired, boolean isAbandoned) {
+        /** Returns whether the object fails its checksum, so that {@code lease} is empty. */
+        public boolean isDamaged() {
+            return lease.getHolderId().isEmpty();
+        }
+    }
 
     /** Bounds the delay of a takeover from a holder that has failed while the store throttles or refuses requests. */
     private static final Duration MAX_EXCUSED_SILENCE = Duration.ofMinutes(1);
@@ -67,11 +73,17 @@ public final class LeaseObserver {
                     Math.min(MAX_EXCUSED_SILENCE.toNanos(), excusedNanos + unchangedNanos - latest.unchangedNanos()));
         }
         latestNanos = nowNanos;
-        LeaseRecord lease = StoredMessages.decodeMessage(key, object.body(), LeaseRecord.parser());
+        boolean isDamaged = !StoredMessages.hasValidChecksum(object.body());
+        LeaseRecord lease = isDamaged
+                ? LeaseRecord.getDefaultInstance()
+                : StoredMessages.decodeMessage(key, object.body(), LeaseRecord.parser());
         Duration elapsed = Duration.ofNanos(unchangedNanos).minus(configuration.margin());
         Duration timeout = lease.getTimeoutMillis() > 0
                 ? Duration.ofMillis(lease.getTimeoutMillis())
                 : configuration.silenceTimeout();
+        if (isDamaged && SafetyRule.DAMAGED_LEASE_HAS_LONGEST_TIMEOUT.isEnforced()) {
+            timeout = Comparators.max(timeout, Lease.MAX_STORED_EXTENDED_TIMEOUT);
+        }
         boolean isExpired =
                 elapsed.compareTo(SafetyRule.REVOCATION_WAITS_FOR_TIMEOUT.isEnforced() ? timeout : timeout.dividedBy(3))
                         >= 0;

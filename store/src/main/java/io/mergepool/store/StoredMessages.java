@@ -38,8 +38,7 @@ public final class StoredMessages {
 
     /** Throws CORRUPT_DATA naming {@code key} if validation fails. Bytes fields of the result alias {@code body}. */
     public static <T> T decodeMessage(String key, byte[] body, Parser<T> parser) {
-        if (body.length < ENVELOPE_BYTES
-                || ByteBuffer.wrap(body).getInt(body.length - Integer.BYTES) != computeChecksum(body)) {
+        if (!hasValidChecksum(body)) {
             throw new MergepoolException(ErrorCode.CORRUPT_DATA, "Object " + key + " fails its checksum");
         }
         if (body[0] < 1 || body[0] > FORMAT_VERSION) {
@@ -56,6 +55,11 @@ public final class StoredMessages {
         } catch (IOException error) {
             throw new MergepoolException(ErrorCode.CORRUPT_DATA, "Object " + key + " cannot be parsed", error);
         }
+    }
+
+    static boolean hasValidChecksum(byte[] body) {
+        return body.length >= ENVELOPE_BYTES
+                && ByteBuffer.wrap(body).getInt(body.length - Integer.BYTES) == computeChecksum(body);
     }
 
     private static int computeChecksum(byte[] body) {

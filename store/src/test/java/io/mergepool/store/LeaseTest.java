@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.reflect.Reflection;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.common.VirtualEventLoop;
 import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.protocol.NodeLeaseState;
+import io.mergepool.testsupport.DetectsRemoval;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -97,6 +99,19 @@ class LeaseTest {
             assertThat(observation.isExpired()).isEqualTo(millis >= expiryMillis);
             assertThat(observation.isAbandoned()).isEqualTo(millis >= abandonmentMillis);
         }
+    }
+
+    @Test
+    @DetectsRemoval(SafetyRule.DAMAGED_LEASE_HAS_LONGEST_TIMEOUT)
+    void takesDamagedLeaseOnlyAfterLongestTimeout() {
+        bucket.put(KEY, ByteBuffer.wrap(new byte[] {1, 2, 3, 4, 5, 6})).join();
+
+        CompletableFuture<Void> contender = createLease("contender").acquire();
+
+        loop.advanceTime(Duration.ofSeconds(10));
+        assertThat(contender).isNotDone();
+        loop.advanceTime(Duration.ofSeconds(2));
+        assertThat(contender).isCompleted();
     }
 
     @Test

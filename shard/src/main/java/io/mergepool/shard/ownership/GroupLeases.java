@@ -4,6 +4,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.LeaseRecord;
+import io.mergepool.protocol.NodeLeaseState;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
@@ -111,22 +112,28 @@ public final class GroupLeases {
         return Math.max(lease.getNode().getFormatVersion(), lease.getNode().getUsesGroupLog() ? 2 : 1);
     }
 
-    private CompletableFuture<Void> awaitExpiry(LeaseRecord lease) {
+    private CompletableFuture<Void> awaitTick() {
         CompletableFuture<Void> delay = new CompletableFuture<>();
         context.scheduleTask(context.configuration.tickInterval(), () -> delay.complete(null));
-        return delay.thenCompose(_ -> checkLease(lease.getHolderId(), false)).thenCompose(current -> {
-            // One renewal may have been in flight when the holder stopped.
-            if (current.isPresent() && current.get().getVersion() > lease.getVersion() + 1) {
-                throw new MergepoolException(
-                        ErrorCode.INVALID_ARGUMENT,
-                        "Node %s of group %s runs a release of format version %d: stop all of the group's nodes before starting this release"
-                                .formatted(
-                                        lease.getNode().getNodeName(),
-                                        context.configuration.groupName(),
-                                        getFormatVersion(lease)));
-            }
-            return current.isEmpty() ? CompletableFuture.completedFuture(null) : awaitExpiry(lease);
-        });
+        return delay;
+    }
+
+    private CompletableFuture<Void> awaitExpiry(LeaseRecord lease) {
+        return awaitTick()
+                .thenCompose(_ -> checkLease(lease.getHolderId(), false))
+                .thenCompose(current -> {
+                    // One renewal may have been in flight when the holder stopped.
+                    if (current.isPresent() && current.get().getVersion() > lease.getVersion() + 1) {
+                        throw new MergepoolException(
+                                ErrorCode.INVALID_ARGUMENT,
+                                "Node %s of group %s runs a release of format version %d: stop all of the group's nodes before starting this release"
+                                        .formatted(
+                                                lease.getNode().getNodeName(),
+                                                context.configuration.groupName(),
+                                                getFormatVersion(lease)));
+                    }
+                    return current.isEmpty() ? CompletableFuture.completedFuture(null) : awaitExpiry(lease);
+                });
     }
 
     /** Returns the shards that some unrevoked lease lists as draining, from reads that start now. */
@@ -200,22 +207,37 @@ public final class GroupLeases {
         return observer.readLease().thenCompose(result -> {
             Observation observation = result.orElseThrow(() ->
                     new MergepoolException(ErrorCode.CORRUPT_DATA, "Lease " + leasePrefix + nodeId + " is missing"));
+            if (observation.isDamaged()) {
+                // Its holder may run and pin files, so no caller proceeds until the lease is rewritten.
+                return (observation.isAbandoned()
+                                ? revokeLease(nodeId, createReplacementLease(nodeId), observation.etag())
+                                : awaitTick())
+                        .thenCompose(_ -> readLease(nodeId, isHolderStopped));
+            }
             recordObservation(nodeId, observation);
             boolean isDue = isHolderStopped ? observation.isExpired() : observation.isAbandoned();
             return isDue && !revokedLeases.containsKey(nodeId) && !nodeId.equals(context.nodeId)
-                    ? revokeLease(nodeId, observation)
+                    ? revokeLease(nodeId, observation.lease(), observation.etag())
                     : CompletableFuture.completedFuture(null);
         });
     }
 
-    private CompletableFuture<Void> revokeLease(String nodeId, Observation observation) {
-        LeaseRecord revoked = observation.lease().toBuilder()
-                .setVersion(observation.lease().getVersion() + 1)
+    /** Returns a record for a damaged lease, with a version above any that its holder has written. */
+    private static LeaseRecord createReplacementLease(String nodeId) {
+        return LeaseRecord.newBuilder()
+                .setVersion(Long.MAX_VALUE - 1)
+                .setHolderId(nodeId)
+                .setNode(NodeLeaseState.newBuilder().setUsesGroupLog(true).setLogStartSlot(-1))
+                .build();
+    }
+
+    private CompletableFuture<Void> revokeLease(String nodeId, LeaseRecord lease, String etag) {
+        LeaseRecord revoked = lease.toBuilder()
+                .setVersion(lease.getVersion() + 1)
                 .setIsRevoked(true)
                 .build();
         CompletableFuture<WriteResult> revocation = SafetyRule.TAKEOVER_REVOKES_LEASE.isEnforced()
-                ? context.store.writeConditionally(
-                        leasePrefix + nodeId, StoredMessages.encodeMessage(revoked), observation.etag())
+                ? context.store.writeConditionally(leasePrefix + nodeId, StoredMessages.encodeMessage(revoked), etag)
                 : CompletableFuture.completedFuture(new WriteResult(true, Optional.empty()));
         return revocation.thenAccept(result -> {
             if (result.isApplied()) {

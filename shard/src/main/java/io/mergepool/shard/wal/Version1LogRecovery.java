@@ -39,6 +39,12 @@ public final class Version1LogRecovery {
     /** Returns the sections from log_start_slot to the first fence, in order, creating that fence if there is none. */
     public CompletableFuture<List<WalSection>> recoverLog(LeaseRecord revokedLease) {
         String nodeId = revokedLease.getHolderId();
+        if (revokedLease.getNode().getLogStartSlot() < 0) {
+            return CompletableFuture.failedFuture(new MergepoolException(
+                    ErrorCode.CORRUPT_DATA,
+                    "Lease %s%s was damaged, so the start of its node's log is unknown"
+                            .formatted(BucketLayout.getLeasePrefix(context.configuration.groupName()), nodeId)));
+        }
         CompletableFuture<List<WalSection>> log = logsByNodeId.get(nodeId);
         if (log == null) {
             Reader reader = new Reader(revokedLease);

@@ -120,7 +120,8 @@ final class ComparisonBinder {
         if (comparison == ScalarFunction.EQUAL
                 && operand instanceof Operand.Row row
                 && row.elements().size() <= MAX_HASHED_COLUMN_COUNT
-                && candidates.size() > ROW_COMPARISONS_PER_SEARCH << row.elements().size()) {
+                && candidates.size()
+                        > ROW_COMPARISONS_PER_SEARCH << row.elements().size()) {
             return bindRowSearch(row.elements(), candidates);
         }
         Operand resolved = operand instanceof Operand.Untyped
