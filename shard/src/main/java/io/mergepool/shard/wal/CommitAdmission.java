@@ -41,6 +41,7 @@ final class CommitAdmission {
     private final Map<ShardId, StreamShard> shards;
     private final SlotPipeline pipeline;
     private final DeduplicationIndex index;
+    private final CatalogAdmission catalog;
     private final CreditPolicy credits;
     private final WaitingCommits waitingCommits;
     private final OwnerDemands demands;
@@ -52,11 +53,13 @@ final class CommitAdmission {
             Map<ShardId, StreamShard> shards,
             SlotPipeline pipeline,
             DeduplicationIndex index,
+            CatalogAdmission catalog,
             OwnerDemands demands) {
         this.term = term;
         this.shards = shards;
         this.pipeline = pipeline;
         this.index = index;
+        this.catalog = catalog;
         this.credits = new CreditPolicy(term, shards);
         this.waitingCommits =
                 new WaitingCommits(term.host.configuration.backlogBound().maxBytes() / 4);
@@ -77,11 +80,11 @@ final class CommitAdmission {
                     new MergepoolException(ErrorCode.UNAVAILABLE, "The lease of the record's sender is revoked"));
             return;
         }
-        if (!checkNewRequest(commit)) {
+        if (!checkNewRequest(commit) || !checkCatalog(commit)) {
             return;
         }
         Optional<String> storeRefusal = term.findRefusal();
-        if (storeRefusal.isPresent()) {
+        if (storeRefusal.isPresent() && !commit.mayUseReserve()) {
             refuseCommit(commit, new MergepoolException(ErrorCode.UNAVAILABLE, storeRefusal.get()));
             return;
         }
@@ -119,7 +122,7 @@ final class CommitAdmission {
             pipeline.runAfterCommit(() -> {});
         }
 
-        if (commit.blockedBatches.isEmpty() && !pipeline.isFull() && !index.isFull()) {
+        if (commit.blockedBatches.isEmpty() && !pipeline.isFull() && (!index.isFull() || commit.mayUseReserve())) {
             logCommit(commit, claim);
         } else if (tryWait(commit)) {
             demands.addDemands(commit);
@@ -156,6 +159,23 @@ final class CommitAdmission {
         return false;
     }
 
+    /** Returns false if the catalog refuses {@code commit}. The refusal waits until the edits that may have caused it are durable. */
+    private boolean checkCatalog(PendingCommit commit) {
+        try {
+            commit.catalogChange = catalog.checkRequest(commit.request.getCommit());
+            return true;
+        } catch (MergepoolException error) {
+            commit.blockedBatches.clear();
+            waitingCommits.removeCommit(commit);
+            if (error.getCode() == ErrorCode.CORRUPT_DATA) {
+                term.confirmDamage(() -> refuseCommit(commit, error));
+            } else {
+                pipeline.runAfterCommit(() -> refuseCommit(commit, error));
+            }
+            return false;
+        }
+    }
+
     private void waitForIndex(PendingCommit commit, CompletableFuture<Void> read) {
         if (!tryWait(commit)) {
             return;
@@ -184,9 +204,14 @@ final class CommitAdmission {
 
     private void logCommit(PendingCommit commit, CreditPolicy.Claim claim) {
         waitingCommits.removeCommit(commit);
-        if (commit.record.hasRequest()) {
-            pipeline.addRecord(commit.repeatCheck.createLoggedRecord());
+        if (commit.request.getCommit().hasCatalogEdit()) {
+            catalog.prepareSlot();
         }
+        if (commit.record.hasRequest()) {
+            pipeline.addRecord(commit.repeatCheck.createLoggedRecord(), commit.mayUseReserve());
+        }
+        commit.catalogChange.ifPresent(change ->
+                catalog.logChange(commit.request.getCommit().getCatalogEdit(), change, commit.mayUseReserve()));
         addEntries(commit, commit.batches, claim);
         pipeline.runAfterCommit(
                 () -> answerCommit(commit, LogResponse.newBuilder().setOutcome(commit.record.getOutcome())));
@@ -224,6 +249,9 @@ final class CommitAdmission {
 
     private void answerCommit(PendingCommit commit, LogResponse.Builder response) {
         demands.removeDemands(commit);
+        if (commit.request.getCommit().hasCatalogEdit()) {
+            response.setCatalogVersion(catalog.getCommittedVersion());
+        }
         commit.result.complete(response.build());
     }
 

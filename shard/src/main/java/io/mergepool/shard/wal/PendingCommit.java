@@ -1,6 +1,7 @@
 package io.mergepool.shard.wal;
 
 import com.google.common.collect.Maps;
+import io.mergepool.protocol.CatalogChange;
 import io.mergepool.protocol.CommitRecord;
 import io.mergepool.protocol.HeadroomDemand;
 import io.mergepool.protocol.LogRequest;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +62,10 @@ final class PendingCommit {
     final List<Batch> blockedBatches = new ArrayList<>();
 
     boolean hasMetClosedShard;
+
+    /** The effect of the record's catalog edit at the last attempt to admit it. */
+    Optional<CatalogChange> catalogChange = Optional.empty();
+
     boolean isReadingIndex;
 
     PendingCommit(
@@ -80,6 +86,11 @@ final class PendingCommit {
                 batches.add(new Batch(id.setShardIndex(rows.getShardIndex()).build(), rows));
             }
         }
+    }
+
+    /** Returns whether the record is logged even while the store is full. */
+    boolean mayUseReserve() {
+        return CatalogAdmission.mayUseReserve(request.getCommit().getCatalogEdit(), catalogChange);
     }
 
     boolean hasShard(ShardId id) {

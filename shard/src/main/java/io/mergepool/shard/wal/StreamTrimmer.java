@@ -22,17 +22,24 @@ final class StreamTrimmer {
     private final Map<ShardId, StreamShard> shards;
     private final SlotPipeline pipeline;
     private final StreamAdmission admission;
+    private final LeaderCatalog catalog;
     private long lastTrimNanos;
     private long lastTrimStoredBytes;
     private long nextSweepNanos;
     private boolean isDeleting;
     private long recordedEndSlot;
 
-    StreamTrimmer(LeaderTerm term, Map<ShardId, StreamShard> shards, SlotPipeline pipeline, StreamAdmission admission) {
+    StreamTrimmer(
+            LeaderTerm term,
+            Map<ShardId, StreamShard> shards,
+            SlotPipeline pipeline,
+            StreamAdmission admission,
+            LeaderCatalog catalog) {
         this.term = term;
         this.shards = shards;
         this.pipeline = pipeline;
         this.admission = admission;
+        this.catalog = catalog;
         lastTrimNanos = term.loop.getNanoTime();
         nextSweepNanos = lastTrimNanos;
         recordedEndSlot = pipeline.getCommittedEndSlot();
@@ -54,6 +61,7 @@ final class StreamTrimmer {
         lastTrimStoredBytes = pipeline.getStoredBytes();
         shards.values().forEach(this::checkSilentShard);
         pipeline.checkpointIfFlushed();
+        catalog.writePartIfDue();
         isDeleting = true;
         term.handleResult(trimSlots().thenCompose(_ -> sweepSlots()), _ -> isDeleting = false);
     }
@@ -116,6 +124,7 @@ final class StreamTrimmer {
                                 || SafetyRule.FENCES_ARE_NEVER_DELETED.isRemoved())
                         .map(ObjectSummary::key)
                         .filter(key -> StoredStream.parseTerm(key) <= term.number && !stream.containsObjectKey(key))
-                        .toList()));
+                        .toList()))
+                .thenCompose(_ -> catalog.sweepParts());
     }
 }

@@ -1,0 +1,101 @@
+package io.mergepool.shard.wal;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.protocol.CatalogChange;
+import io.mergepool.protocol.CatalogEdit;
+import io.mergepool.protocol.CommitRecord;
+import io.mergepool.protocol.CommitRequest;
+import io.mergepool.protocol.TenantTable;
+import io.mergepool.shard.catalog.CatalogEditor;
+import io.mergepool.shard.catalog.CatalogPreconditions;
+import io.mergepool.shard.catalog.StreamCatalog;
+import java.util.Optional;
+
+/** Checks commit records against the latest catalogs, and logs their edits. Leader loop only. */
+final class CatalogAdmission {
+    /** An upper bound on a section with one DROP_PARTITIONS entry, without its range. */
+    private static final int DROP_SECTION_BYTES = 56;
+
+    private final LeaderTerm term;
+    private final LeaderCatalog catalog;
+    private final SlotPipeline pipeline;
+    private final TableEditLogger tableEdits;
+
+    CatalogAdmission(LeaderTerm term, LeaderCatalog catalog, SlotPipeline pipeline, TableEditLogger tableEdits) {
+        this.term = term;
+        this.catalog = catalog;
+        this.pipeline = pipeline;
+        this.tableEdits = tableEdits;
+    }
+
+    long getCommittedVersion() {
+        return catalog.getCommittedCatalog().getVersion();
+    }
+
+    /** Returns the change that {@code request} makes if it is logged in this task. Throws the error with which it is refused. */
+    Optional<CatalogChange> checkRequest(CommitRequest request) {
+        StreamCatalog latest = catalog.getLatestCatalog();
+        if (request.hasCatalogPrecondition()) {
+            long plannedVersion = request.getCatalogPrecondition().getCatalogVersion();
+            if (plannedVersion > latest.getVersion()) {
+                throw new MergepoolException(
+                        ErrorCode.NOT_OWNER,
+                        "The leader of log stream %d has catalog version %d, below the record's catalog_version=%d"
+                                .formatted(term.streamIndex, latest.getVersion(), plannedVersion));
+            }
+            CatalogPreconditions.checkPrecondition(latest, request);
+        }
+        if (!request.hasCatalogEdit()) {
+            return Optional.empty();
+        }
+        CommitRecord record = request.getRecord();
+        Optional<CatalogChange> change = CatalogEditor.evaluateEdit(
+                latest, record.getTenantName(), record.getTenantId(), request.getCatalogEdit());
+        change.ifPresent(present -> present.getTenant().getTablesList().forEach(this::checkLogEnd));
+        return change;
+    }
+
+    private void checkLogEnd(TenantTable table) {
+        tableEdits.findShardBeyondLog(table.getTableId(), table.getShardCount()).ifPresent(shard -> {
+            throw term.createRollbackError(pipeline.getOpenSlot(), shard);
+        });
+    }
+
+    /** Returns whether {@code edit} frees space or concerns a token, and is small enough for the reserve of a full store. */
+    static boolean mayUseReserve(CatalogEdit edit, Optional<CatalogChange> change) {
+        long sizeBytes = change.map(CatalogChange::getSerializedSize).orElse(0);
+        if (edit.hasDropPartitions() && change.isPresent()) {
+            sizeBytes += (long) change.get().getTenant().getTables(0).getShardCount()
+                    * (DROP_SECTION_BYTES
+                            + edit.getDropPartitions().getPartitions().getSerializedSize());
+        }
+        return switch (edit.getChangeCase()) {
+            case CREATE_TENANT, DELETE_TENANT, SET_TOKEN, DROP_TABLE, SET_RETENTION, DROP_PARTITIONS ->
+                sizeBytes <= SlotPipeline.FULL_STORE_SLOT_BYTES;
+            default -> false;
+        };
+    }
+
+    /** Seals the open slot if it could exceed what a full store accepts. Call it before any part of the edit's record is added. */
+    void prepareSlot() {
+        if (term.findRefusal().isPresent()) {
+            pipeline.sealOpenSlot();
+        }
+    }
+
+    /** Adds {@code change}, and the entries for its table's shards, to the open slot. */
+    void logChange(CatalogEdit edit, CatalogChange change, boolean mayUseReserve) {
+        pipeline.addCatalogChange(change, mayUseReserve);
+        if (edit.hasAddColumn()) {
+            TenantTable table = change.getTenant().getTables(0);
+            tableEdits.logSchemaExtension(table.getTableId(), table.getShardCount(), table.getSchema());
+        } else if (edit.hasDropPartitions()) {
+            TenantTable table = change.getTenant().getTables(0);
+            tableEdits.logPartitionDrop(
+                    table.getTableId(),
+                    table.getShardCount(),
+                    edit.getDropPartitions().getPartitions());
+        }
+    }
+}
