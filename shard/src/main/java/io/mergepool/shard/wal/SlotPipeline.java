@@ -198,11 +198,12 @@ final class SlotPipeline {
     /** Call {@link #runAfterCommit} after the last entry of a request. */
     void addEntry(ShardId shard, LogEntry entry) {
         openSlot.sections.computeIfAbsent(shard, _ -> LogSection.newBuilder()).addEntries(entry);
-        long sizeBytes = entry.getRows().size() + ENTRY_OVERHEAD_BYTES;
+        long sizeBytes = entry.getRows().size() + entry.getSchema().getSerializedSize() + ENTRY_OVERHEAD_BYTES;
         addBytes(sizeBytes, mayUseReserve(entry));
         openSlot.rowCount += entry.getRowCount();
-        // Checked after each entry, because an owner resends all of its pending entries in one request.
-        if (openSlot.sizeBytes >= FULL_STORE_SLOT_BYTES
+        // An owner resends all of its pending entries in one request. The entries of a record stay in one slot.
+        if (entry.getAttachment() != 0
+                && openSlot.sizeBytes >= FULL_STORE_SLOT_BYTES
                 && openSlot.rowCount == 0
                 && term.findRefusal().isPresent()
                 && SafetyRule.SLOTS_STAY_SMALL_WHILE_STORE_IS_FULL.isEnforced()) {

@@ -79,9 +79,10 @@ final class StreamTrimmer {
         term.handleResult(admission.readManifest(shard.id), result -> {
             shard.isManifestCheckInFlight = false;
             result.ifPresent(manifest -> {
-                if (manifest.getIsDropped() || manifest.getLog().getGeneration() > shard.generation) {
+                boolean hasLaterGeneration = manifest.getLog().getGeneration() > shard.generation;
+                if (manifest.getIsDropped() || (hasLaterGeneration && !shard.hasEditsForNextGeneration())) {
                     admission.removeShard(shard);
-                } else {
+                } else if (!hasLaterGeneration) {
                     shard.recordManifestPosition(manifest.getLog().getNextSlot());
                 }
             });
