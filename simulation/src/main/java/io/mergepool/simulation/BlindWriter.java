@@ -2,6 +2,7 @@ package io.mergepool.simulation;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.format.TableSchema;
 import io.mergepool.protocol.CatalogTenant;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRequest;
@@ -37,7 +38,12 @@ final class BlindWriter {
         Map<Long, TableWrite.Builder> writesByTableId = new LinkedHashMap<>();
         long rowCount = 0;
         for (Map.Entry<ShardId, byte[]> entry : rowsByShard.entrySet()) {
-            ShardBatch batch = CommitMessages.createBatch(entry.getKey().getShardIndex(), entry.getValue());
+            ShardBatch batch = CommitMessages.createBatches(
+                            TableSchema.fromMessage(cluster.bucketChecker
+                                    .getManifest(entry.getKey())
+                                    .getSchema()),
+                            Map.of(entry.getKey().getShardIndex(), entry.getValue()))
+                    .getFirst();
             writesByTableId
                     .computeIfAbsent(entry.getKey().getTableId(), TableWrite.newBuilder()::setTableId)
                     .addBatches(batch);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.ErrorReason;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.CommitOutcome;
@@ -19,6 +20,7 @@ import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.ledger.CommitRecords;
 import io.mergepool.shard.ledger.DeduplicationIndex;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,6 +38,8 @@ final class CommitAdmission {
     private static final double OWNER_TIMEOUT = 1;
 
     private static final int DEMAND_NUMBER_BITS = 40;
+    private static final long MIN_CONFLICT_BYTES = 16L << 10;
+    private static final long MAX_CONFLICT_BYTES = 32L << 20;
 
     private final LeaderTerm term;
     private final Map<ShardId, StreamShard> shards;
@@ -45,6 +49,8 @@ final class CommitAdmission {
     private final CreditPolicy credits;
     private final WaitingCommits waitingCommits;
     private final OwnerDemands demands;
+    private final ConflictDetector conflicts;
+    private final StatementPriorities priorities;
     private long lastDemandId;
     private boolean isWaitingForStore;
 
@@ -64,6 +70,10 @@ final class CommitAdmission {
         this.waitingCommits =
                 new WaitingCommits(term.host.configuration.backlogBound().maxBytes() / 4);
         this.demands = demands;
+        long conflictBytes = Math.clamp(
+                term.host.configuration.backlogBound().maxBytes() / 16, MIN_CONFLICT_BYTES, MAX_CONFLICT_BYTES);
+        this.conflicts = new ConflictDetector(pipeline.getOpenSlot(), conflictBytes);
+        this.priorities = new StatementPriorities(term, conflictBytes);
         this.lastDemandId = term.number << DEMAND_NUMBER_BITS;
     }
 
@@ -91,6 +101,9 @@ final class CommitAdmission {
         if (term.senderFence.isPastDeadline(commit.request.getSenderLease())
                 && SafetyRule.LEADER_CHECKS_DEADLINE.isEnforced()) {
             refuseCommit(commit, createRepeatError("its deadline has passed"));
+            return;
+        }
+        if (!checkConflicts(commit)) {
             return;
         }
         CreditPolicy.Claim claim = credits.startClaim();
@@ -193,6 +206,67 @@ final class CommitAdmission {
                 error -> refuseCommit(commit, error));
     }
 
+    /** Returns false if {@code commit} waits for another statement, or is refused. */
+    private boolean checkConflicts(PendingCommit commit) {
+        StatementKeys keys = commit.statementKeys;
+        commit.isDelayedByStatement = priorities.isDelayed(commit);
+        if (commit.isDelayedByStatement) {
+            commit.blockedBatches.clear();
+            if (tryWait(commit) && keys != null) {
+                priorities.addPriority(commit, keys);
+            }
+            return false;
+        }
+        if (keys == null) {
+            return true;
+        }
+        if (commit.readSet.getPosition() > pipeline.getOpenSlot()) {
+            refuseCommit(commit, createRepeatError("its snapshot is of a later term"));
+            return false;
+        }
+        if (conflicts.hasConflict(commit, keys, pipeline.getOpenSlot())) {
+            refuseConflict(commit, keys);
+            return false;
+        }
+        return true;
+    }
+
+    /** Answers once the conflicting record is committed, so that the next evaluation reads it. */
+    private void refuseConflict(PendingCommit commit, StatementKeys keys) {
+        term.host.metrics.mutationConflicts.increment();
+        waitingCommits.removeCommit(commit);
+        priorities.addPriority(commit, keys);
+        priorities.delayBlindWrites(commit, lastDemandId + 1);
+        priorities.suspendExpiry(commit);
+        CommitRefusal refusal = CommitMessages.createRefusal(new MergepoolException(
+                ErrorCode.RETRY_LATER,
+                ErrorReason.CONFLICT,
+                "A concurrent write conflicts with the statement: position=" + commit.readSet.getPosition()));
+        pipeline.runAfterCommit(() -> {
+            priorities.renewPriority(commit);
+            answerCommit(commit, LogResponse.newBuilder().setRefusal(refusal));
+        });
+    }
+
+    private void releasePriority(PendingCommit commit) {
+        if (priorities.removePriority(commit)) {
+            term.scheduleTask(Duration.ZERO, this::retryDelayedCommits);
+        }
+    }
+
+    /** Blind writes go first, so that the next statement's evaluation reads them. */
+    private void retryDelayedCommits() {
+        waitingCommits.listCommits().stream()
+                .filter(commit -> commit.isDelayedByStatement)
+                .sorted(Comparator.comparing(commit -> commit.statementKeys != null))
+                .forEachOrdered(this::tryCommit);
+    }
+
+    /** Call it when the open slot gets a change of the table's rows that is not a record's batch. */
+    void recordTableChange(long tableId) {
+        conflicts.recordTableChange(tableId, pipeline.getOpenSlot());
+    }
+
     /** Returns false if it has refused {@code commit} instead. */
     private boolean tryWait(PendingCommit commit) {
         boolean isWaiting = waitingCommits.tryAddCommit(commit);
@@ -207,6 +281,8 @@ final class CommitAdmission {
         if (commit.request.getCommit().hasCatalogEdit()) {
             catalog.prepareSlot();
         }
+        conflicts.recordCommit(commit, pipeline.getOpenSlot());
+        releasePriority(commit);
         if (commit.record.hasRequest()) {
             pipeline.addRecord(commit.repeatCheck.createLoggedRecord(), commit.mayUseReserve());
         }
@@ -251,6 +327,9 @@ final class CommitAdmission {
         demands.removeDemands(commit);
         if (commit.request.getCommit().hasCatalogEdit()) {
             response.setCatalogVersion(catalog.getCommittedVersion());
+        }
+        if (!response.hasRefusal() || !CommitMessages.isRepeatedAfter(response.getRefusal())) {
+            releasePriority(commit);
         }
         commit.result.complete(response.build());
     }
@@ -329,12 +408,13 @@ final class CommitAdmission {
                 .findFirst();
     }
 
-    long getWaitingBytes() {
-        return waitingCommits.getTotalBytes();
+    long getMemoryBytes() {
+        return waitingCommits.getTotalBytes() + conflicts.getSizeBytes() + priorities.getSizeBytes();
     }
 
     void handleTick() {
         credits.handleTick();
+        priorities.removeExpiredPriorities();
         for (PendingCommit commit : waitingCommits.listCommits()) {
             Optional<ShardId> shard = findShardWithoutOwner(commit);
             if (shard.isPresent() && term.hasElapsed(commit.arrivalNanos, MAX_WAIT_WITHOUT_OWNER)) {
@@ -346,7 +426,12 @@ final class CommitAdmission {
                                 .setUnavailableShard(shard.get())
                                 .build());
             } else if (term.hasElapsed(commit.arrivalNanos, MAX_WAIT)) {
-                refuseCommit(commit, createRepeatError("an owner of its shards or the store is behind"));
+                refuseCommit(
+                        commit,
+                        createRepeatError(
+                                commit.isDelayedByStatement
+                                        ? "a conflicting statement is still running"
+                                        : "an owner of its shards or the store is behind"));
             } else {
                 tryCommit(commit);
             }

@@ -2,6 +2,7 @@ package io.mergepool.shard.wal;
 
 import io.mergepool.common.Backoff;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.ErrorReason;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
@@ -90,6 +91,10 @@ public final class CommitSender {
         MergepoolException error = CommitMessages.createError(refusal);
         if (error.getCode() == ErrorCode.NOT_OWNER) {
             scheduleRetry(error, Optional.of(refusal.getUnavailableShard()).filter(_ -> refusal.hasUnavailableShard()));
+        } else if (error.getReason() == ErrorReason.CONFLICT
+                && request.getCommit().getRecord().hasRequest()) {
+            // The record is no repeat, and a call that is still in flight meets the same conflict.
+            result.completeExceptionally(error);
         } else {
             failCommit(error);
         }

@@ -6,6 +6,7 @@ import io.mergepool.protocol.CommitRecord;
 import io.mergepool.protocol.HeadroomDemand;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
+import io.mergepool.protocol.ReadSet;
 import io.mergepool.protocol.ShardBatch;
 import io.mergepool.protocol.ShardDemand;
 import io.mergepool.protocol.ShardId;
@@ -61,6 +62,15 @@ final class PendingCommit {
     /** The shards that prevented the last attempt to admit the record. */
     final List<Batch> blockedBatches = new ArrayList<>();
 
+    /** The default instance for a blind write. */
+    final ReadSet readSet;
+    /** Null for a blind write, and for a statement without rows, which conflicts with nothing. */
+    final @Nullable StatementKeys statementKeys;
+    /** The slots from the read set's position up to this one have no conflict. */
+    long firstUncheckedSlot;
+    /** Whether another statement's priority prevented the last attempt to admit the record. */
+    boolean isDelayedByStatement;
+
     boolean hasMetClosedShard;
 
     /** The effect of the record's catalog edit at the last attempt to admit it. */
@@ -80,6 +90,10 @@ final class PendingCommit {
         this.result = result;
         this.demandId = demandId;
         this.arrivalNanos = arrivalNanos;
+        this.readSet = request.getCommit().getReadSet();
+        this.firstUncheckedSlot = readSet.getPosition();
+        StatementKeys keys = request.getCommit().hasReadSet() ? StatementKeys.fromRequest(request.getCommit()) : null;
+        this.statementKeys = keys == null || keys.writes().isEmpty() ? null : keys;
         for (TableWrite write : request.getCommit().getWritesList()) {
             ShardId.Builder id = ShardId.newBuilder().setTableId(write.getTableId());
             for (ShardBatch rows : write.getBatchesList()) {

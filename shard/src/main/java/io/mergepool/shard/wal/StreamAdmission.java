@@ -125,6 +125,9 @@ final class StreamAdmission {
                 shard = StreamShard.recordEntry(shards, append.getShard(), entry, pipeline.getOpenSlot());
                 shard.lastFetchNanos = term.loop.getNanoTime();
                 pipeline.addEntry(shard.id, entry);
+                if (entry.getRowCount() > 0) {
+                    commits.recordTableChange(shard.id.getTableId());
+                }
                 if (entry.getKind() == LogEntry.Kind.OPEN) {
                     commits.handleOpenedShard(shard.id);
                 }

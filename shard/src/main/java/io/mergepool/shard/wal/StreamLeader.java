@@ -188,7 +188,7 @@ final class StreamLeader {
             parts.indexCheckpointer().handleTick();
             // A slot in flight is in memory both as entries and encoded.
             memory.setBytes(2 * parts.pipeline().getUncommittedBytes()
-                    + parts.commits().getWaitingBytes()
+                    + parts.commits().getMemoryBytes()
                     + parts.delivery().computeBufferedBytes()
                     + parts.indexCheckpointer().getIndex().estimateMemoryBytes());
         }
