@@ -301,6 +301,7 @@ final class CommitAdmission {
             if (commit.record.hasRequest() && !shard.hasNoLegacyRequests) {
                 builder.setLegacyRequest(legacyRequest);
             }
+            commit.findSnapshot(batch).ifPresent(builder::setSnapshot);
             LogEntry entry = builder.setRowCount(batch.rows.getRowCount())
                     .setRows(batch.rows.getRows())
                     .setExpandedBytes(batch.rows.getExpandedBytes())

@@ -3,6 +3,7 @@ package io.mergepool.shard.wal;
 import com.google.common.collect.Maps;
 import io.mergepool.protocol.CatalogChange;
 import io.mergepool.protocol.CommitRecord;
+import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.HeadroomDemand;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
@@ -10,6 +11,7 @@ import io.mergepool.protocol.ReadSet;
 import io.mergepool.protocol.ShardBatch;
 import io.mergepool.protocol.ShardDemand;
 import io.mergepool.protocol.ShardId;
+import io.mergepool.protocol.StatementSnapshot;
 import io.mergepool.protocol.TableWrite;
 import io.mergepool.shard.ledger.CommitRecords;
 import io.mergepool.shard.ledger.DeduplicationIndex;
@@ -90,7 +92,7 @@ final class PendingCommit {
         this.result = result;
         this.demandId = demandId;
         this.arrivalNanos = arrivalNanos;
-        this.readSet = request.getCommit().getReadSet();
+        this.readSet = getEffectiveReadSet(request.getCommit());
         this.firstUncheckedSlot = readSet.getPosition();
         StatementKeys keys = request.getCommit().hasReadSet() ? StatementKeys.fromRequest(request.getCommit()) : null;
         this.statementKeys = keys == null || keys.writes().isEmpty() ? null : keys;
@@ -105,6 +107,26 @@ final class PendingCommit {
     /** Returns whether the record is logged even while the store is full. */
     boolean mayUseReserve() {
         return CatalogAdmission.mayUseReserve(request.getCommit().getCatalogEdit(), catalogChange);
+    }
+
+    private static ReadSet getEffectiveReadSet(CommitRequest request) {
+        ReadSet readSet = request.getReadSet();
+        return readSet.getBlindWriteRule() == ReadSet.BlindWriteRule.REFUSE
+                        || request.getWritesList().stream()
+                                .flatMap(write -> write.getBatchesList().stream())
+                                .allMatch(ShardBatch::hasSnapshotSequence)
+                ? readSet
+                : readSet.toBuilder().clearBlindWriteRule().build();
+    }
+
+    /** Returns the snapshot as of which the rows of {@code batch} apply, unless they apply at their own position. */
+    Optional<StatementSnapshot> findSnapshot(Batch batch) {
+        return readSet.getBlindWriteRule() == ReadSet.BlindWriteRule.REFUSE
+                ? Optional.empty()
+                : Optional.of(StatementSnapshot.newBuilder()
+                        .setSequence(batch.rows.getSnapshotSequence())
+                        .setHasAllKeys(readSet.getBlindWriteRule() == ReadSet.BlindWriteRule.SKIP_READ_KEYS)
+                        .build());
     }
 
     boolean hasShard(ShardId id) {
