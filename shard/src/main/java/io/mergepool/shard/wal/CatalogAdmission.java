@@ -2,6 +2,7 @@ package io.mergepool.shard.wal;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.CatalogChange;
 import io.mergepool.protocol.CatalogEdit;
 import io.mergepool.protocol.CommitRecord;
@@ -33,7 +34,7 @@ final class CatalogAdmission {
     /** Returns the change that {@code request} makes if it is logged in this task. Throws the error with which it is refused. */
     Optional<CatalogChange> checkRequest(CommitRequest request) {
         StreamCatalog latest = catalog.getLatestCatalog();
-        if (request.hasCatalogPrecondition()) {
+        if (request.hasCatalogPrecondition() && SafetyRule.LEADER_CHECKS_CATALOG_PRECONDITION.isEnforced()) {
             long plannedVersion = request.getCatalogPrecondition().getCatalogVersion();
             if (plannedVersion > latest.getVersion()) {
                 throw new MergepoolException(

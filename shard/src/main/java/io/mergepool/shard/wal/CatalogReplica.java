@@ -4,6 +4,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ErrorReason;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.CatalogDelta;
 import io.mergepool.protocol.CatalogFetch;
 import io.mergepool.protocol.CommitRequest;
@@ -48,6 +49,7 @@ final class CatalogReplica {
     /** Thread-safe. Completes with {@code response} once the replica has its catalog_version. */
     CompletableFuture<LogResponse> awaitVersion(LogResponse response) {
         return publishedVersion >= response.getCatalogVersion()
+                        || SafetyRule.POSITION_WAITS_FOR_CATALOG_REPLICA.isRemoved()
                 ? CompletableFuture.completedFuture(response)
                 : readCatalog().thenApply(_ -> response);
     }

@@ -182,6 +182,8 @@ final class CommitAdmission {
             waitingCommits.removeCommit(commit);
             if (error.getCode() == ErrorCode.CORRUPT_DATA) {
                 term.confirmDamage(() -> refuseCommit(commit, error));
+            } else if (SafetyRule.CATALOG_REFUSAL_WAITS_FOR_EDITS.isRemoved()) {
+                refuseCommit(commit, error);
             } else {
                 pipeline.runAfterCommit(() -> refuseCommit(commit, error));
             }

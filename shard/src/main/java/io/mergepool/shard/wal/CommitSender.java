@@ -76,7 +76,11 @@ public final class CommitSender {
 
     private void callLeader(OptionalLong deadlineNanos) {
         var _ = connection.callLeader(request.toBuilder(), deadlineNanos).whenComplete((response, error) -> {
-            if (error != null) {
+            if (error != null
+                    && request.hasCatalogFetch()
+                    && MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA)) {
+                result.completeExceptionally(error);
+            } else if (error != null) {
                 hasUnknownOutcome = true;
                 scheduleRetry(GrpcErrors.toMergepoolException(error), Optional.empty());
             } else if (response.hasRefusal()) {

@@ -1,5 +1,6 @@
 package io.mergepool.shard.wal;
 
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.CatalogChange;
 import io.mergepool.protocol.CatalogCheckpoint;
 import io.mergepool.protocol.CatalogDelta;
@@ -53,7 +54,12 @@ final class LeaderCatalog {
     LeaderCatalog(LeaderTerm term) {
         this.term = term;
         this.prefix = term.getStream().prefix() + PART_DIRECTORY;
-        this.store = new LedgerStore(term.host, term.store, term::executeOnLoop, () -> formatKey(objectCount++), true);
+        this.store = new LedgerStore(
+                term.host,
+                term.store,
+                term::executeOnLoop,
+                () -> formatKey(objectCount++),
+                SafetyRule.CATALOG_PARTS_HAVE_COPIES.isEnforced());
     }
 
     /** Keys sort in the order of their creation. */
@@ -81,7 +87,7 @@ final class LeaderCatalog {
             reads.forEach(read -> committedCatalog = committedCatalog.applyDelta(read.join()));
             committedCatalog = committedCatalog.applyDelta(checkpoint.getRecentDelta());
             lastSlots.stream()
-                    .filter(slot -> !slot.hasCheckpoint())
+                    .filter(slot -> !slot.hasCheckpoint() && SafetyRule.NEW_LEADER_REPLAYS_CATALOG_CHANGES.isEnforced())
                     .flatMap(slot -> slot.getCatalogChangesList().stream())
                     .forEach(change -> committedCatalog = committedCatalog.applyChange(change));
         });
@@ -188,8 +194,10 @@ final class LeaderCatalog {
                 .list(prefix)
                 .thenCompose(objects -> term.store.delete(objects.stream()
                         .map(ObjectSummary::key)
-                        .filter(key ->
-                                PART_KEY.matcher(key).find() && !liveKeys.contains(key) && key.compareTo(endKey) < 0)
+                        .filter(key -> PART_KEY.matcher(key).find()
+                                && !liveKeys.contains(key)
+                                && (key.compareTo(endKey) < 0
+                                        || SafetyRule.CATALOG_SWEEP_SKIPS_LATER_PARTS.isRemoved()))
                         .toList()));
     }
 }

@@ -354,8 +354,10 @@ final class SlotPipeline {
                 hasCheckpoint && SafetyRule.LOG_CHECKPOINT_HOLDS_RECENT_REQUESTS.isEnforced() ? addRecentRequests() : 0;
         Slot slot = openSlot;
         openSlot = new Slot(slot.number + 1);
-        LogSlot.Builder content =
-                LogSlot.newBuilder().addAllRecords(slot.records).addAllRecentRequests(slot.recentRequests);
+        LogSlot.Builder content = LogSlot.newBuilder()
+                .addAllRecords(slot.records)
+                .addAllCatalogChanges(slot.catalogChanges)
+                .addAllRecentRequests(slot.recentRequests);
         slot.sections.forEach((id, section) -> content.addSections(section.setShard(id)
                 .setSlot(slot.number)
                 .setVolume(requireNonNull(shards.get(id)).getVolume())));

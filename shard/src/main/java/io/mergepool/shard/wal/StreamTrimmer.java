@@ -118,6 +118,7 @@ final class StreamTrimmer {
         nextSweepNanos = term.loop.getNanoTime()
                 + term.host.configuration.sweepInterval().toNanos();
         StoredStream stream = term.getStream();
+        term.handleResult(catalog.sweepParts(), _ -> {});
         return StoredStream.listObjects(term.store, stream.prefix())
                 .thenCompose(objects -> term.store.delete(objects.stream()
                         // Without its fence, a paused leader could acknowledge writes again.
@@ -125,7 +126,6 @@ final class StreamTrimmer {
                                 || SafetyRule.FENCES_ARE_NEVER_DELETED.isRemoved())
                         .map(ObjectSummary::key)
                         .filter(key -> StoredStream.parseTerm(key) <= term.number && !stream.containsObjectKey(key))
-                        .toList()))
-                .thenCompose(_ -> catalog.sweepParts());
+                        .toList()));
     }
 }
