@@ -16,7 +16,9 @@ record CommandResult(int exitCode, String output, String errors) {
 
     /** Asserts success and returns standard output. */
     String requireOutput() {
-        assertThat(exitCode).as("exit code, with errors: %s", errors).isZero();
+        assertThat(exitCode)
+                .as("exit code, with errors=%s, output=%s", errors, output)
+                .isZero();
         return output;
     }
 
