@@ -385,9 +385,9 @@ class GroupLogTest {
 
         // The shards take turns, so one always has unflushed rows, in too few slots for a regular checkpoint.
         for (int index = 0; index < 11; index++) {
+            simulator.advanceTime(Duration.ofSeconds(2));
             simulator.waitForResult(first.writer.writeRows(
                     index % 2 == 0 ? otherShard : SHARD, BatchCodec.encode(script.createUpserts(2, 2)), null));
-            simulator.advanceTime(Duration.ofSeconds(2));
         }
 
         assertThat(script.cluster.bucket.readObject(slotKey)).isEmpty();
