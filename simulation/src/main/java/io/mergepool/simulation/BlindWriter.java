@@ -76,10 +76,13 @@ final class BlindWriter {
     /** Completes when the rows are durable. The record is not sent again after {@code timeout}, like that of a cancelled call. */
     CompletableFuture<CommitOutcome> commitRows(
             Map<ShardId, byte[]> rowsByShard, @Nullable RequestId requestId, Duration timeout) {
-        long deadlineNanos = cluster.simulator.loop.getNanoTime() + timeout.toNanos();
         int streamIndex =
                 cluster.homeStreams.applyAsInt(rowsByShard.keySet().iterator().next());
-        CommitRequest request = createRequest(rowsByShard, requestId);
+        return commitRecord(streamIndex, createRequest(rowsByShard, requestId), timeout);
+    }
+
+    CompletableFuture<CommitOutcome> commitRecord(int streamIndex, CommitRequest request, Duration timeout) {
+        long deadlineNanos = cluster.simulator.loop.getNanoTime() + timeout.toNanos();
         if (cluster.streamIndexesByRecord.getOrDefault(request.getRecord(), streamIndex) != streamIndex) {
             // Only a write of format version 3 can precede a change of stream. Its shard's ledger would drop this
             // repeat.

@@ -5,6 +5,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.protocol.CommitOutcome;
+import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.HostContext;
@@ -161,11 +162,16 @@ final class TenantClient implements Client {
                     .forEach((shard, rows) -> rowsByShard.put(
                             shard, BatchCodec.encode(cluster.table.createBatch(List.copyOf(rows.entrySet())))));
 
+            CommitRequest.Builder request = node.writer.createRequest(rowsByShard, requestId).toBuilder();
+            request.getRecordBuilder().setOutcome(attempt.getOutcome());
             return node.writer
-                    .commitRows(rowsByShard, requestId, simulator.drawMillis(0, 8000))
-                    .whenComplete((_, error) -> {
+                    .commitRecord(
+                            cluster.homeStreams.applyAsInt(shards.getFirst()),
+                            request.build(),
+                            simulator.drawMillis(0, 8000))
+                    .whenComplete((outcome, error) -> {
                         if (error == null) {
-                            handleCommit(write, attempt);
+                            handleCommit(attempt, outcome);
                         } else {
                             handleError(attempt, node, HostContext.unwrapError(error));
                         }
@@ -173,9 +179,9 @@ final class TenantClient implements Client {
         });
     }
 
-    private void handleCommit(Write write, Attempt attempt) {
+    private void handleCommit(Attempt attempt, CommitOutcome outcome) {
         simulator.recordEvent("record committed", attempt.toString());
-        write.confirmCommit();
+        simulator.runCheck(() -> attempt.confirmOutcome(outcome));
         if (simulator.drawBoolean(0.3)) {
             var _ = sendQuery(drawShards());
         }

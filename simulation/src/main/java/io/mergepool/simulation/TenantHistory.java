@@ -1,5 +1,6 @@
 package io.mergepool.simulation;
 
+import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.simulation.InvariantViolation.Invariant;
@@ -68,6 +69,19 @@ final class TenantHistory {
             this.operation = write.operation;
             this.nodeName = nodeName;
             this.followsCommit = write.isCommitted;
+        }
+
+        /** Returns the outcome in this attempt's record, which differs from that of every other attempt. */
+        CommitOutcome getOutcome() {
+            return CommitOutcome.newBuilder().setRowCount(index).build();
+        }
+
+        void confirmOutcome(CommitOutcome outcome) {
+            simulator.checkInvariant(
+                    outcome.hasRowCount() && outcome.getRowCount() < write.attempts.size(),
+                    Invariant.EXACTLY_ONCE,
+                    () -> "%s received the outcome of no attempt: %s".formatted(this, outcome));
+            write.attempts.get((int) outcome.getRowCount()).markApplied(operation);
         }
 
         private Row getRow() {
