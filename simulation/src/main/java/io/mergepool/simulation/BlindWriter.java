@@ -37,9 +37,7 @@ final class BlindWriter {
         Map<Long, TableWrite.Builder> writesByTableId = new LinkedHashMap<>();
         long rowCount = 0;
         for (Map.Entry<ShardId, byte[]> entry : rowsByShard.entrySet()) {
-            ShardBatch batch = CommitMessages.createBatches(
-                            cluster.table.schema(), Map.of(entry.getKey().getShardIndex(), entry.getValue()))
-                    .getFirst();
+            ShardBatch batch = CommitMessages.createBatch(entry.getKey().getShardIndex(), entry.getValue());
             writesByTableId
                     .computeIfAbsent(entry.getKey().getTableId(), TableWrite.newBuilder()::setTableId)
                     .addBatches(batch);
@@ -62,7 +60,7 @@ final class BlindWriter {
                 .build();
     }
 
-    RequestId createRequestId() {
+    private RequestId createRequestId() {
         return RequestId.newBuilder()
                 .setProducerId(host.getNodeId())
                 .setBatchNumber(++lastBatchNumber)

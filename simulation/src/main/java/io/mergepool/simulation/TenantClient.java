@@ -150,7 +150,10 @@ final class TenantClient implements Client {
     }
 
     private <T> CompletableFuture<T> callAnyNode(Function<SimulatedNode, CompletableFuture<T>> handler) {
-        return cluster.callAnyNode(process, handler);
+        SimulatedNode node = simulator.drawElement(List.copyOf(cluster.getNodes()));
+        return node.isRunning()
+                ? cluster.network.callServer(process, node.process, () -> handler.apply(node))
+                : CompletableFuture.failedFuture(new MergepoolException(ErrorCode.UNAVAILABLE, "Connection refused"));
     }
 
     /** The history gets the node's response even if the client does not. */

@@ -107,7 +107,7 @@ public final class BatchRouter {
                 .setTableId(table.tableId())
                 .setTableName(table.name())
                 .addAllColumnNames(table.listColumnNames());
-        write.addAllBatches(CommitMessages.createBatches(table.schema(), rowsByShard));
+        rowsByShard.forEach((shardIndex, rows) -> write.addBatches(CommitMessages.createBatch(shardIndex, rows)));
         return write.build();
     }
 

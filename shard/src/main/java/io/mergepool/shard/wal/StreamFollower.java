@@ -36,7 +36,6 @@ final class StreamFollower {
 
     final LeaderConnection connection;
     final CommitPositionReader positionReader;
-    final CatalogReplica catalog;
 
     private final HostContext context;
     private final LogConfiguration configuration;
@@ -59,13 +58,12 @@ final class StreamFollower {
     private long byteOffset;
     private String storeRefusal = "";
 
-    StreamFollower(HostContext context, StreamLeaders leaders, int streamIndex, Runnable catalogListener) {
+    StreamFollower(HostContext context, StreamLeaders leaders, int streamIndex) {
         this.context = context;
         this.configuration = context.configuration.log();
         this.connection = new LeaderConnection(
                 context, leaders, streamIndex, error -> List.copyOf(shards).forEach(shard -> shard.handleError(error)));
-        this.catalog = new CatalogReplica(context, connection, catalogListener);
-        this.positionReader = new CommitPositionReader(context, connection, catalog);
+        this.positionReader = new CommitPositionReader(context, connection);
     }
 
     void addShard(ShardLog shard) {
@@ -109,7 +107,6 @@ final class StreamFollower {
     void handleTick() {
         connection.handleTick(!shards.isEmpty());
         positionReader.handleTick();
-        catalog.handleTick();
         shards.forEach(ShardLog::resendEntries);
         isFullFetchDue |= !isFullFetchScheduled;
         startFetch();
@@ -170,10 +167,8 @@ final class StreamFollower {
         isFullFetchDue &= !isFull;
         hasDeferredFullFetch = isFullFetchDue;
         waitingShards.clear();
-        CompletableFuture<LogResponse> response =
-                connection.callLeader(LogRequest.newBuilder().setFetch(fetch));
         CompletableFuture<LogResponse> call =
-                fetch.getIsForRead() ? response.thenCompose(catalog::awaitVersion) : response;
+                connection.callLeader(LogRequest.newBuilder().setFetch(fetch));
         if (call.isDone()) {
             finishFetch(shardFetches, call);
         } else {
@@ -211,7 +206,6 @@ final class StreamFollower {
         byteOffset += Math.max(0, response.getStoredBytes() - leaderStoredBytes);
         leaderStoredBytes = response.getStoredBytes();
         storeRefusal = response.getStoreRefusal();
-        catalog.handleLeaderVersion(response.getCatalogVersion());
         ListMultimap<ShardId, LogSection> sections = Multimaps.index(response.getSectionsList(), LogSection::getShard);
         for (int index = 0; index < shardFetches.size(); index++) {
             ShardFetch fetch = shardFetches.get(index);

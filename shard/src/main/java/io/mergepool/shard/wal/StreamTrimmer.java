@@ -22,24 +22,17 @@ final class StreamTrimmer {
     private final Map<ShardId, StreamShard> shards;
     private final SlotPipeline pipeline;
     private final StreamAdmission admission;
-    private final LeaderCatalog catalog;
     private long lastTrimNanos;
     private long lastTrimStoredBytes;
     private long nextSweepNanos;
     private boolean isDeleting;
     private long recordedEndSlot;
 
-    StreamTrimmer(
-            LeaderTerm term,
-            Map<ShardId, StreamShard> shards,
-            SlotPipeline pipeline,
-            StreamAdmission admission,
-            LeaderCatalog catalog) {
+    StreamTrimmer(LeaderTerm term, Map<ShardId, StreamShard> shards, SlotPipeline pipeline, StreamAdmission admission) {
         this.term = term;
         this.shards = shards;
         this.pipeline = pipeline;
         this.admission = admission;
-        this.catalog = catalog;
         lastTrimNanos = term.loop.getNanoTime();
         nextSweepNanos = lastTrimNanos;
         recordedEndSlot = pipeline.getCommittedEndSlot();
@@ -61,7 +54,6 @@ final class StreamTrimmer {
         lastTrimStoredBytes = pipeline.getStoredBytes();
         shards.values().forEach(this::checkSilentShard);
         pipeline.checkpointIfFlushed();
-        catalog.writePartIfDue();
         isDeleting = true;
         term.handleResult(trimSlots().thenCompose(_ -> sweepSlots()), _ -> isDeleting = false);
     }
@@ -79,10 +71,9 @@ final class StreamTrimmer {
         term.handleResult(admission.readManifest(shard.id), result -> {
             shard.isManifestCheckInFlight = false;
             result.ifPresent(manifest -> {
-                boolean hasLaterGeneration = manifest.getLog().getGeneration() > shard.generation;
-                if (manifest.getIsDropped() || (hasLaterGeneration && !shard.hasEditsForNextGeneration())) {
+                if (manifest.getIsDropped() || manifest.getLog().getGeneration() > shard.generation) {
                     admission.removeShard(shard);
-                } else if (!hasLaterGeneration) {
+                } else {
                     shard.recordManifestPosition(manifest.getLog().getNextSlot());
                 }
             });
@@ -118,7 +109,6 @@ final class StreamTrimmer {
         nextSweepNanos = term.loop.getNanoTime()
                 + term.host.configuration.sweepInterval().toNanos();
         StoredStream stream = term.getStream();
-        term.handleResult(catalog.sweepParts(), _ -> {});
         return StoredStream.listObjects(term.store, stream.prefix())
                 .thenCompose(objects -> term.store.delete(objects.stream()
                         // Without its fence, a paused leader could acknowledge writes again.

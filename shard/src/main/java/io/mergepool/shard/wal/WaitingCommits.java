@@ -50,9 +50,7 @@ final class WaitingCommits {
     }
 
     private static long computeSizeBytes(PendingCommit commit) {
-        return commit.request.getSerializedSize()
-                + BATCH_OVERHEAD_BYTES * commit.batches.size()
-                + (commit.statementKeys == null ? 0 : commit.statementKeys.computeSizeBytes());
+        return commit.request.getSerializedSize() + BATCH_OVERHEAD_BYTES * commit.batches.size();
     }
 
     @Nullable
