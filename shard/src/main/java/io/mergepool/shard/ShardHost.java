@@ -20,6 +20,7 @@ import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardBacklogSizes;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.SyntheticJobs;
+import io.mergepool.shard.catalog.TenantCatalogs;
 import io.mergepool.shard.compaction.ShardCompaction;
 import io.mergepool.shard.ledger.RequestOutcome;
 import io.mergepool.shard.ownership.NodeMember;
@@ -162,6 +163,9 @@ public interface ShardHost {
      * changes or does not answer within the leader timeout.
      */
     CompletableFuture<Long> readCommitPosition(int streamIndex);
+
+    /** Returns this node's replicas of the tenants' catalogs. */
+    TenantCatalogs getCatalogs();
 
     /** Returns a read of one or more {@code shards} of one tenant, which the caller closes. */
     ShardRead beginRead(List<ShardId> shards);

@@ -24,6 +24,7 @@ import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardBacklogSizes;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.SyntheticJobs;
+import io.mergepool.shard.catalog.TenantCatalogs;
 import io.mergepool.shard.compaction.ShardCompaction;
 import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.ledger.RequestOutcome;
@@ -316,6 +317,11 @@ public final class StorageShardHost implements ShardHost {
     /** Hands over the streams that this node leads, and claims no other. It must own no shard. */
     public CompletableFuture<Void> resignStreams() {
         return callAsync(shards.log::resignStreams);
+    }
+
+    @Override
+    public TenantCatalogs getCatalogs() {
+        return shards.log;
     }
 
     @Override

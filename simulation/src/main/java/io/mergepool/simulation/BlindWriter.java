@@ -37,7 +37,9 @@ final class BlindWriter {
         Map<Long, TableWrite.Builder> writesByTableId = new LinkedHashMap<>();
         long rowCount = 0;
         for (Map.Entry<ShardId, byte[]> entry : rowsByShard.entrySet()) {
-            ShardBatch batch = CommitMessages.createBatch(entry.getKey().getShardIndex(), entry.getValue());
+            ShardBatch batch = CommitMessages.createBatches(
+                            cluster.table.schema(), Map.of(entry.getKey().getShardIndex(), entry.getValue()))
+                    .getFirst();
             writesByTableId
                     .computeIfAbsent(entry.getKey().getTableId(), TableWrite.newBuilder()::setTableId)
                     .addBatches(batch);
@@ -60,7 +62,7 @@ final class BlindWriter {
                 .build();
     }
 
-    private RequestId createRequestId() {
+    RequestId createRequestId() {
         return RequestId.newBuilder()
                 .setProducerId(host.getNodeId())
                 .setBatchNumber(++lastBatchNumber)

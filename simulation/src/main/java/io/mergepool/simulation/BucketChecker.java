@@ -3,10 +3,12 @@ package io.mergepool.simulation;
 import com.google.common.collect.Maps;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.DeltaFile;
+import io.mergepool.protocol.CatalogPart;
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.IndexCheckpoint;
 import io.mergepool.protocol.LeaseRecord;
+import io.mergepool.protocol.LogCheckpoint;
 import io.mergepool.protocol.LogSlot;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.RequestId;
@@ -250,19 +252,19 @@ final class BucketChecker implements SimulatedBucket.Listener {
         }
     }
 
-    /** An idle log stream keeps its record, one checkpoint without rows, and the index that this names. */
+    /** An idle log stream keeps its record, one checkpoint without rows, and the index and catalog parts that this names. */
     private boolean isStreamState(String key) {
         if (!key.contains("/wal/") || key.endsWith("/leader")) {
             return key.endsWith("/leader");
         }
-        String recordKey = key.replaceFirst("/(slots|copies|index)/.*", "/leader");
+        String recordKey = key.replaceFirst("/(slots|copies|index|catalog)/.*", "/leader");
         long startSlot = StoredMessages.decodeMessage(
                         recordKey, bucket.readObject(recordKey).orElseThrow(), StreamRecord.parser())
                 .getStartSlot();
-        if (key.contains("/index/")) {
-            return bucket.listKeys(key.replaceFirst("/index/.*", "/slots/")).stream()
+        if (key.contains("/index/") || key.contains("/catalog/")) {
+            return bucket.listKeys(key.replaceFirst("/(index|catalog)/.*", "/slots/")).stream()
                     .filter(slotKey -> BucketLayout.parseSlot(slotKey) == startSlot)
-                    .anyMatch(slotKey -> listIndexNames(slotKey).contains(key.replaceFirst("\\.copy$", "")));
+                    .anyMatch(slotKey -> listCheckpointObjects(slotKey).contains(key.replaceFirst("\\.copy$", "")));
         }
         return key.endsWith(HexFormat.of().toHexDigits(startSlot))
                 && StoredMessages.decodeMessage(key, bucket.readObject(key).orElseThrow(), LogSlot.parser())
@@ -270,11 +272,17 @@ final class BucketChecker implements SimulatedBucket.Listener {
                         == 0;
     }
 
-    private List<String> listIndexNames(String slotKey) {
-        String name = StoredMessages.decodeMessage(
+    private List<String> listCheckpointObjects(String slotKey) {
+        LogCheckpoint checkpoint = StoredMessages.decodeMessage(
                         slotKey, bucket.readObject(slotKey).orElseThrow(), LogSlot.parser())
-                .getCheckpoint()
-                .getIndexName();
+                .getCheckpoint();
+        return Stream.concat(
+                        listIndexNames(checkpoint.getIndexName()).stream(),
+                        checkpoint.getCatalog().getPartsList().stream().map(CatalogPart::getKey))
+                .toList();
+    }
+
+    private List<String> listIndexNames(String name) {
         // The object is gone if a later checkpoint of the log is committed.
         return bucket.readObject(name).isEmpty()
                 ? List.of()

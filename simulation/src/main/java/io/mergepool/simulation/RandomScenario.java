@@ -230,6 +230,8 @@ final class RandomScenario {
             }
             clients.add(new TenantClient(cluster, tenantName, shards));
         }
+        IntStream.range(0, simulator.random.nextInt(3))
+                .forEach(index -> clients.add(new CatalogClient(cluster, "catalog" + index)));
         cluster.homeStreams = shard -> requireNonNull(homeStreams.get(shard));
     }
 

@@ -3,6 +3,8 @@ package io.mergepool.simulation;
 import static java.util.Objects.requireNonNull;
 
 import io.grpc.stub.StreamObserver;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.protocol.CommitRecord;
 import io.mergepool.protocol.ShardId;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -146,6 +149,14 @@ final class SimulatedCluster {
     /** Returns the latest incarnation, which may be dead. */
     SimulatedNode getNode(String name) {
         return requireNonNull(nodesByName.get(name));
+    }
+
+    <T> CompletableFuture<T> callAnyNode(
+            SimulatedProcess caller, Function<SimulatedNode, CompletableFuture<T>> handler) {
+        SimulatedNode node = simulator.drawElement(List.copyOf(getNodes()));
+        return node.isRunning()
+                ? network.callServer(caller, node.process, () -> handler.apply(node))
+                : CompletableFuture.failedFuture(new MergepoolException(ErrorCode.UNAVAILABLE, "Connection refused"));
     }
 
     Collection<SimulatedNode> getNodes() {

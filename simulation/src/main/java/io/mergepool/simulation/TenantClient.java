@@ -150,10 +150,7 @@ final class TenantClient implements Client {
     }
 
     private <T> CompletableFuture<T> callAnyNode(Function<SimulatedNode, CompletableFuture<T>> handler) {
-        SimulatedNode node = simulator.drawElement(List.copyOf(cluster.getNodes()));
-        return node.isRunning()
-                ? cluster.network.callServer(process, node.process, () -> handler.apply(node))
-                : CompletableFuture.failedFuture(new MergepoolException(ErrorCode.UNAVAILABLE, "Connection refused"));
+        return cluster.callAnyNode(process, handler);
     }
 
     /** The history gets the node's response even if the client does not. */

@@ -193,6 +193,14 @@ public final class EncodedBatch {
                         decodeColumn(List.of(this), columnIndex, true, new long[rowCount]), rowCount);
     }
 
+    public boolean isTombstone(int rowIndex) {
+        return tombstonesOffset != ABSENT && ((data[tombstonesOffset + (rowIndex >>> 3)] >> (rowIndex & 7)) & 1) != 0;
+    }
+
+    public ColumnVector decodeVector(int columnIndex) {
+        return decodeColumn(List.of(this), columnIndex, columns.get(columnIndex).strings != null, new long[rowCount]);
+    }
+
     public RowBatch decode() {
         return decodeAll(List.of(this));
     }
@@ -217,8 +225,7 @@ public final class EncodedBatch {
             if (batch.tombstonesOffset != ABSENT) {
                 tombstones = tombstones == null ? new boolean[rowCount] : tombstones;
                 for (int row = 0; row < batch.rowCount; row++) {
-                    tombstones[firstRow + row] =
-                            ((batch.data[batch.tombstonesOffset + (row >>> 3)] >> (row & 7)) & 1) != 0;
+                    tombstones[firstRow + row] = batch.isTombstone(row);
                 }
             }
             firstRow += batch.rowCount;

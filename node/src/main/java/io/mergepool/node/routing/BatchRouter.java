@@ -107,7 +107,7 @@ public final class BatchRouter {
                 .setTableId(table.tableId())
                 .setTableName(table.name())
                 .addAllColumnNames(table.listColumnNames());
-        rowsByShard.forEach((shardIndex, rows) -> write.addBatches(CommitMessages.createBatch(shardIndex, rows)));
+        write.addAllBatches(CommitMessages.createBatches(table.schema(), rowsByShard));
         return write.build();
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.ErrorReason;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.CommitOutcome;
@@ -19,6 +20,7 @@ import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.ledger.CommitRecords;
 import io.mergepool.shard.ledger.DeduplicationIndex;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,14 +38,19 @@ final class CommitAdmission {
     private static final double OWNER_TIMEOUT = 1;
 
     private static final int DEMAND_NUMBER_BITS = 40;
+    private static final long MIN_CONFLICT_BYTES = 16L << 10;
+    private static final long MAX_CONFLICT_BYTES = 32L << 20;
 
     private final LeaderTerm term;
     private final Map<ShardId, StreamShard> shards;
     private final SlotPipeline pipeline;
     private final DeduplicationIndex index;
+    private final CatalogAdmission catalog;
     private final CreditPolicy credits;
     private final WaitingCommits waitingCommits;
     private final OwnerDemands demands;
+    private final ConflictDetector conflicts;
+    private final StatementPriorities priorities;
     private long lastDemandId;
     private boolean isWaitingForStore;
 
@@ -52,15 +59,21 @@ final class CommitAdmission {
             Map<ShardId, StreamShard> shards,
             SlotPipeline pipeline,
             DeduplicationIndex index,
+            CatalogAdmission catalog,
             OwnerDemands demands) {
         this.term = term;
         this.shards = shards;
         this.pipeline = pipeline;
         this.index = index;
+        this.catalog = catalog;
         this.credits = new CreditPolicy(term, shards);
         this.waitingCommits =
                 new WaitingCommits(term.host.configuration.backlogBound().maxBytes() / 4);
         this.demands = demands;
+        long conflictBytes = Math.clamp(
+                term.host.configuration.backlogBound().maxBytes() / 16, MIN_CONFLICT_BYTES, MAX_CONFLICT_BYTES);
+        this.conflicts = new ConflictDetector(pipeline.getOpenSlot(), conflictBytes);
+        this.priorities = new StatementPriorities(term, conflictBytes);
         this.lastDemandId = term.number << DEMAND_NUMBER_BITS;
     }
 
@@ -77,17 +90,20 @@ final class CommitAdmission {
                     new MergepoolException(ErrorCode.UNAVAILABLE, "The lease of the record's sender is revoked"));
             return;
         }
-        if (!checkNewRequest(commit)) {
+        if (!checkNewRequest(commit) || !checkCatalog(commit)) {
             return;
         }
         Optional<String> storeRefusal = term.findRefusal();
-        if (storeRefusal.isPresent()) {
+        if (storeRefusal.isPresent() && !commit.mayUseReserve()) {
             refuseCommit(commit, new MergepoolException(ErrorCode.UNAVAILABLE, storeRefusal.get()));
             return;
         }
         if (term.senderFence.isPastDeadline(commit.request.getSenderLease())
                 && SafetyRule.LEADER_CHECKS_DEADLINE.isEnforced()) {
             refuseCommit(commit, createRepeatError("its deadline has passed"));
+            return;
+        }
+        if (!checkConflicts(commit)) {
             return;
         }
         CreditPolicy.Claim claim = credits.startClaim();
@@ -119,7 +135,7 @@ final class CommitAdmission {
             pipeline.runAfterCommit(() -> {});
         }
 
-        if (commit.blockedBatches.isEmpty() && !pipeline.isFull() && !index.isFull()) {
+        if (commit.blockedBatches.isEmpty() && !pipeline.isFull() && (!index.isFull() || commit.mayUseReserve())) {
             logCommit(commit, claim);
         } else if (tryWait(commit)) {
             demands.addDemands(commit);
@@ -156,6 +172,25 @@ final class CommitAdmission {
         return false;
     }
 
+    /** Returns false if the catalog refuses {@code commit}. The refusal waits until the edits that may have caused it are durable. */
+    private boolean checkCatalog(PendingCommit commit) {
+        try {
+            commit.catalogChange = catalog.checkRequest(commit.request.getCommit());
+            return true;
+        } catch (MergepoolException error) {
+            commit.blockedBatches.clear();
+            waitingCommits.removeCommit(commit);
+            if (error.getCode() == ErrorCode.CORRUPT_DATA) {
+                term.confirmDamage(() -> refuseCommit(commit, error));
+            } else if (SafetyRule.CATALOG_REFUSAL_WAITS_FOR_EDITS.isRemoved()) {
+                refuseCommit(commit, error);
+            } else {
+                pipeline.runAfterCommit(() -> refuseCommit(commit, error));
+            }
+            return false;
+        }
+    }
+
     private void waitForIndex(PendingCommit commit, CompletableFuture<Void> read) {
         if (!tryWait(commit)) {
             return;
@@ -173,6 +208,67 @@ final class CommitAdmission {
                 error -> refuseCommit(commit, error));
     }
 
+    /** Returns false if {@code commit} waits for another statement, or is refused. */
+    private boolean checkConflicts(PendingCommit commit) {
+        StatementKeys keys = commit.statementKeys;
+        commit.isDelayedByStatement = priorities.isDelayed(commit);
+        if (commit.isDelayedByStatement) {
+            commit.blockedBatches.clear();
+            if (tryWait(commit) && keys != null) {
+                priorities.addPriority(commit, keys);
+            }
+            return false;
+        }
+        if (keys == null) {
+            return true;
+        }
+        if (commit.readSet.getPosition() > pipeline.getOpenSlot()) {
+            refuseCommit(commit, createRepeatError("its snapshot is of a later term"));
+            return false;
+        }
+        if (conflicts.hasConflict(commit, keys, pipeline.getOpenSlot())) {
+            refuseConflict(commit, keys);
+            return false;
+        }
+        return true;
+    }
+
+    /** Answers once the conflicting record is committed, so that the next evaluation reads it. */
+    private void refuseConflict(PendingCommit commit, StatementKeys keys) {
+        term.host.metrics.mutationConflicts.increment();
+        waitingCommits.removeCommit(commit);
+        priorities.addPriority(commit, keys);
+        priorities.delayBlindWrites(commit, lastDemandId + 1);
+        priorities.suspendExpiry(commit);
+        CommitRefusal refusal = CommitMessages.createRefusal(new MergepoolException(
+                ErrorCode.RETRY_LATER,
+                ErrorReason.CONFLICT,
+                "A concurrent write conflicts with the statement: position=" + commit.readSet.getPosition()));
+        pipeline.runAfterCommit(() -> {
+            priorities.renewPriority(commit);
+            answerCommit(commit, LogResponse.newBuilder().setRefusal(refusal));
+        });
+    }
+
+    private void releasePriority(PendingCommit commit) {
+        if (priorities.removePriority(commit)) {
+            term.scheduleTask(Duration.ZERO, this::retryDelayedCommits);
+        }
+    }
+
+    /** Blind writes go first, so that the next statement's evaluation reads them. */
+    private void retryDelayedCommits() {
+        waitingCommits.listCommits().stream()
+                .filter(commit -> commit.isDelayedByStatement)
+                .sorted(Comparator.comparing(commit -> commit.statementKeys != null))
+                .forEachOrdered(this::tryCommit);
+    }
+
+    /** Call it when the open slot gets a change of the table's rows that is not a record's batch. */
+    void recordTableChange(long tableId) {
+        conflicts.recordTableChange(tableId, pipeline.getOpenSlot());
+    }
+
     /** Returns false if it has refused {@code commit} instead. */
     private boolean tryWait(PendingCommit commit) {
         boolean isWaiting = waitingCommits.tryAddCommit(commit);
@@ -184,9 +280,16 @@ final class CommitAdmission {
 
     private void logCommit(PendingCommit commit, CreditPolicy.Claim claim) {
         waitingCommits.removeCommit(commit);
-        if (commit.record.hasRequest()) {
-            pipeline.addRecord(commit.repeatCheck.createLoggedRecord());
+        if (commit.request.getCommit().hasCatalogEdit()) {
+            catalog.prepareSlot();
         }
+        conflicts.recordCommit(commit, pipeline.getOpenSlot());
+        releasePriority(commit);
+        if (commit.record.hasRequest()) {
+            pipeline.addRecord(commit.repeatCheck.createLoggedRecord(), commit.mayUseReserve());
+        }
+        commit.catalogChange.ifPresent(change ->
+                catalog.logChange(commit.request.getCommit().getCatalogEdit(), change, commit.mayUseReserve()));
         addEntries(commit, commit.batches, claim);
         pipeline.runAfterCommit(
                 () -> answerCommit(commit, LogResponse.newBuilder().setOutcome(commit.record.getOutcome())));
@@ -200,6 +303,7 @@ final class CommitAdmission {
             if (commit.record.hasRequest() && !shard.hasNoLegacyRequests) {
                 builder.setLegacyRequest(legacyRequest);
             }
+            commit.findSnapshot(batch).ifPresent(builder::setSnapshot);
             LogEntry entry = builder.setRowCount(batch.rows.getRowCount())
                     .setRows(batch.rows.getRows())
                     .setExpandedBytes(batch.rows.getExpandedBytes())
@@ -224,6 +328,12 @@ final class CommitAdmission {
 
     private void answerCommit(PendingCommit commit, LogResponse.Builder response) {
         demands.removeDemands(commit);
+        if (commit.request.getCommit().hasCatalogEdit()) {
+            response.setCatalogVersion(catalog.getCommittedVersion());
+        }
+        if (!response.hasRefusal() || !CommitMessages.isRepeatedAfter(response.getRefusal())) {
+            releasePriority(commit);
+        }
         commit.result.complete(response.build());
     }
 
@@ -301,12 +411,13 @@ final class CommitAdmission {
                 .findFirst();
     }
 
-    long getWaitingBytes() {
-        return waitingCommits.getTotalBytes();
+    long getMemoryBytes() {
+        return waitingCommits.getTotalBytes() + conflicts.getSizeBytes() + priorities.getSizeBytes();
     }
 
     void handleTick() {
         credits.handleTick();
+        priorities.removeExpiredPriorities();
         for (PendingCommit commit : waitingCommits.listCommits()) {
             Optional<ShardId> shard = findShardWithoutOwner(commit);
             if (shard.isPresent() && term.hasElapsed(commit.arrivalNanos, MAX_WAIT_WITHOUT_OWNER)) {
@@ -318,7 +429,12 @@ final class CommitAdmission {
                                 .setUnavailableShard(shard.get())
                                 .build());
             } else if (term.hasElapsed(commit.arrivalNanos, MAX_WAIT)) {
-                refuseCommit(commit, createRepeatError("an owner of its shards or the store is behind"));
+                refuseCommit(
+                        commit,
+                        createRepeatError(
+                                commit.isDelayedByStatement
+                                        ? "a conflicting statement is still running"
+                                        : "an owner of its shards or the store is behind"));
             } else {
                 tryCommit(commit);
             }

@@ -19,15 +19,17 @@ import org.jspecify.annotations.Nullable;
 final class CommitPositionReader {
     private final HostContext context;
     private final LeaderConnection connection;
+    private final CatalogReplica catalog;
 
     // Guarded by this.
     private @Nullable CompletableFuture<Long> sentCall;
     private @Nullable CompletableFuture<Long> nextCall;
     private long sendNanos;
 
-    CommitPositionReader(HostContext context, LeaderConnection connection) {
+    CommitPositionReader(HostContext context, LeaderConnection connection, CatalogReplica catalog) {
         this.context = context;
         this.connection = connection;
+        this.catalog = catalog;
     }
 
     /** See {@link io.mergepool.shard.ShardHost#readCommitPosition}. */
@@ -62,6 +64,7 @@ final class CommitPositionReader {
         HostContext.forwardOutcome(
                 connection
                         .callLeader(LogRequest.newBuilder().setFetch(fetch))
+                        .thenCompose(catalog::awaitVersion)
                         .thenApply(LogResponse::getCommittedEndSlot),
                 call);
         // A leader on this node may have answered on this thread, which must not go on to send the calls of other

@@ -2,6 +2,7 @@ package io.mergepool.shard.wal;
 
 import io.mergepool.common.Backoff;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.ErrorReason;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
@@ -75,7 +76,11 @@ public final class CommitSender {
 
     private void callLeader(OptionalLong deadlineNanos) {
         var _ = connection.callLeader(request.toBuilder(), deadlineNanos).whenComplete((response, error) -> {
-            if (error != null) {
+            if (error != null
+                    && request.hasCatalogFetch()
+                    && MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA)) {
+                result.completeExceptionally(error);
+            } else if (error != null) {
                 hasUnknownOutcome = true;
                 scheduleRetry(GrpcErrors.toMergepoolException(error), Optional.empty());
             } else if (response.hasRefusal()) {
@@ -90,6 +95,10 @@ public final class CommitSender {
         MergepoolException error = CommitMessages.createError(refusal);
         if (error.getCode() == ErrorCode.NOT_OWNER) {
             scheduleRetry(error, Optional.of(refusal.getUnavailableShard()).filter(_ -> refusal.hasUnavailableShard()));
+        } else if (error.getReason() == ErrorReason.CONFLICT
+                && request.getCommit().getRecord().hasRequest()) {
+            // The record is no repeat, and a call that is still in flight meets the same conflict.
+            result.completeExceptionally(error);
         } else {
             failCommit(error);
         }

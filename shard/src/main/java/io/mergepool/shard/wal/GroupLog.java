@@ -11,6 +11,8 @@ import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
+import io.mergepool.shard.catalog.StreamCatalog;
+import io.mergepool.shard.catalog.TenantCatalogs;
 import io.mergepool.shard.ownership.LeaseStamper;
 import io.mergepool.shard.ownership.SenderFence;
 import io.mergepool.shard.write.ShardHeadroom;
@@ -19,11 +21,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /** A node's part in its group's log streams, as a writer, a follower and a leader; see docs/protocol.md. */
-public final class GroupLog {
+public final class GroupLog implements TenantCatalogs {
     public static final int MAX_STREAM_COUNT = 16;
 
     // The parts of a tenant's credit that are divided evenly among the node's shards, and by their recent rows. The
@@ -63,6 +67,7 @@ public final class GroupLog {
     private final HostContext context;
     private final StreamLeaders leaders;
     private final Map<Integer, StreamFollower> followersByStream = new ConcurrentSkipListMap<>();
+    private final List<IntConsumer> catalogListeners = new CopyOnWriteArrayList<>();
     private volatile boolean isIsolated;
 
     public GroupLog(HostContext context, SenderFence senderFence, LeaseStamper leaseStamper) {
@@ -86,7 +91,13 @@ public final class GroupLog {
 
     /** Thread-safe. */
     StreamFollower getFollower(int streamIndex) {
-        return followersByStream.computeIfAbsent(streamIndex, _ -> new StreamFollower(context, leaders, streamIndex));
+        return followersByStream.computeIfAbsent(
+                streamIndex,
+                _ -> new StreamFollower(
+                        context,
+                        leaders,
+                        streamIndex,
+                        () -> catalogListeners.forEach(listener -> listener.accept(streamIndex))));
     }
 
     /** @param damageHandler receives CORRUPT_DATA if an object of the log that the shard needs is missing or damaged */
@@ -120,13 +131,31 @@ public final class GroupLog {
     /** See {@link io.mergepool.shard.ShardHost#commitRecord}. Thread-safe. */
     public CompletableFuture<CommitOutcome> commitRecord(
             int streamIndex, CommitRequest request, CommitSender.RetryCheck retryCheck) {
+        CatalogReplica catalog = getFollower(streamIndex).catalog;
         return new CommitSender(
                         context,
                         getFollower(streamIndex).connection,
                         LogRequest.newBuilder().setCommit(request).build(),
                         retryCheck)
                 .sendRequest()
+                .exceptionallyCompose(error -> catalog.updateAfterRefusal(request, error))
+                .thenCompose(catalog::awaitVersion)
                 .thenApply(LogResponse::getOutcome);
+    }
+
+    @Override
+    public StreamCatalog getCatalog(int streamIndex) {
+        return getFollower(streamIndex).catalog.getCatalog();
+    }
+
+    @Override
+    public CompletableFuture<StreamCatalog> readCatalog(int streamIndex) {
+        return getFollower(streamIndex).catalog.readCatalog();
+    }
+
+    @Override
+    public void addChangeListener(IntConsumer listener) {
+        catalogListeners.add(listener);
     }
 
     /** See {@link io.mergepool.shard.ShardHost#queryIndex}. Thread-safe. */

@@ -1,13 +1,17 @@
 package io.mergepool.shard.wal;
 
 import com.google.common.collect.Maps;
+import io.mergepool.protocol.CatalogChange;
 import io.mergepool.protocol.CommitRecord;
+import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.HeadroomDemand;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
+import io.mergepool.protocol.ReadSet;
 import io.mergepool.protocol.ShardBatch;
 import io.mergepool.protocol.ShardDemand;
 import io.mergepool.protocol.ShardId;
+import io.mergepool.protocol.StatementSnapshot;
 import io.mergepool.protocol.TableWrite;
 import io.mergepool.shard.ledger.CommitRecords;
 import io.mergepool.shard.ledger.DeduplicationIndex;
@@ -16,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +64,20 @@ final class PendingCommit {
     /** The shards that prevented the last attempt to admit the record. */
     final List<Batch> blockedBatches = new ArrayList<>();
 
+    /** The default instance for a blind write. */
+    final ReadSet readSet;
+    /** Null for a blind write, and for a statement without rows, which conflicts with nothing. */
+    final @Nullable StatementKeys statementKeys;
+    /** The slots from the read set's position up to this one have no conflict. */
+    long firstUncheckedSlot;
+    /** Whether another statement's priority prevented the last attempt to admit the record. */
+    boolean isDelayedByStatement;
+
     boolean hasMetClosedShard;
+
+    /** The effect of the record's catalog edit at the last attempt to admit it. */
+    Optional<CatalogChange> catalogChange = Optional.empty();
+
     boolean isReadingIndex;
 
     PendingCommit(
@@ -74,12 +92,41 @@ final class PendingCommit {
         this.result = result;
         this.demandId = demandId;
         this.arrivalNanos = arrivalNanos;
+        this.readSet = getEffectiveReadSet(request.getCommit());
+        this.firstUncheckedSlot = readSet.getPosition();
+        StatementKeys keys = request.getCommit().hasReadSet() ? StatementKeys.fromRequest(request.getCommit()) : null;
+        this.statementKeys = keys == null || keys.writes().isEmpty() ? null : keys;
         for (TableWrite write : request.getCommit().getWritesList()) {
             ShardId.Builder id = ShardId.newBuilder().setTableId(write.getTableId());
             for (ShardBatch rows : write.getBatchesList()) {
                 batches.add(new Batch(id.setShardIndex(rows.getShardIndex()).build(), rows));
             }
         }
+    }
+
+    /** Returns whether the record is logged even while the store is full. */
+    boolean mayUseReserve() {
+        return CatalogAdmission.mayUseReserve(request.getCommit().getCatalogEdit(), catalogChange);
+    }
+
+    private static ReadSet getEffectiveReadSet(CommitRequest request) {
+        ReadSet readSet = request.getReadSet();
+        return readSet.getBlindWriteRule() == ReadSet.BlindWriteRule.REFUSE
+                        || request.getWritesList().stream()
+                                .flatMap(write -> write.getBatchesList().stream())
+                                .allMatch(ShardBatch::hasSnapshotSequence)
+                ? readSet
+                : readSet.toBuilder().clearBlindWriteRule().build();
+    }
+
+    /** Returns the snapshot as of which the rows of {@code batch} apply, unless they apply at their own position. */
+    Optional<StatementSnapshot> findSnapshot(Batch batch) {
+        return readSet.getBlindWriteRule() == ReadSet.BlindWriteRule.REFUSE
+                ? Optional.empty()
+                : Optional.of(StatementSnapshot.newBuilder()
+                        .setSequence(batch.rows.getSnapshotSequence())
+                        .setHasAllKeys(readSet.getBlindWriteRule() == ReadSet.BlindWriteRule.SKIP_READ_KEYS)
+                        .build());
     }
 
     boolean hasShard(ShardId id) {

@@ -133,6 +133,11 @@ public final class ShardLog {
         return entry.getKind() == LogEntry.Kind.OPEN || entry.getKind() == LogEntry.Kind.CLOSE;
     }
 
+    /** Returns whether {@code entry} changes the shard's schema or deletes its partitions. */
+    public static boolean isTableEdit(LogEntry entry) {
+        return entry.getKind() == LogEntry.Kind.EXTEND_SCHEMA || entry.getKind() == LogEntry.Kind.DROP_PARTITIONS;
+    }
+
     ShardId getId() {
         return id;
     }

@@ -3,6 +3,7 @@ package io.mergepool.shard.wal;
 import static java.util.Objects.requireNonNull;
 
 import io.mergepool.common.SafetyRule;
+import io.mergepool.protocol.CatalogChange;
 import io.mergepool.protocol.CommitRecord;
 import io.mergepool.protocol.LogCheckpoint;
 import io.mergepool.protocol.LogEntry;
@@ -35,6 +36,7 @@ final class SlotPipeline {
         final long number;
         final Map<ShardId, LogSection.Builder> sections = new LinkedHashMap<>();
         final List<CommitRecord> records = new ArrayList<>();
+        final List<CatalogChange> catalogChanges = new ArrayList<>();
         final List<RecentRequests> recentRequests = new ArrayList<>();
         final List<Runnable> commitHandlers = new ArrayList<>();
         LogSlot content = LogSlot.getDefaultInstance();
@@ -53,7 +55,7 @@ final class SlotPipeline {
         }
 
         boolean isEmpty() {
-            return sections.isEmpty() && records.isEmpty();
+            return sections.isEmpty() && records.isEmpty() && catalogChanges.isEmpty();
         }
     }
 
@@ -62,7 +64,7 @@ final class SlotPipeline {
     private static final long TARGET_SLOT_BYTES = 2L << 20;
 
     /** A full blob service still accepts small slots without rows, which takeovers and drops need. */
-    private static final long FULL_STORE_SLOT_BYTES = TransferClass.MAX_CONTROL_BYTES * 3 / 4;
+    static final long FULL_STORE_SLOT_BYTES = TransferClass.MAX_CONTROL_BYTES * 3 / 4;
 
     private static final long MAX_UNCOMMITTED_BYTES = 64L << 20;
     /** Bounds the memory that an entry takes beyond its rows. */
@@ -81,6 +83,7 @@ final class SlotPipeline {
     private final LeaderTerm term;
     private final Map<ShardId, StreamShard> shards;
     private final DeduplicationIndex index;
+    private final LeaderCatalog catalog;
     private final Consumer<LogSlot> commitListener;
     private final SlotBudget budget;
     private final SlotUploader uploader;
@@ -105,11 +108,13 @@ final class SlotPipeline {
             LeaderTerm term,
             Map<ShardId, StreamShard> shards,
             DeduplicationIndex index,
+            LeaderCatalog catalog,
             long firstSlot,
             Consumer<LogSlot> commitListener) {
         this.term = term;
         this.shards = shards;
         this.index = index;
+        this.catalog = catalog;
         this.commitListener = commitListener;
         budget = new SlotBudget(
                 term.loop::getNanoTime, term.configuration.minSlotInterval(), term.configuration.putsPerSecond());
@@ -163,26 +168,42 @@ final class SlotPipeline {
     }
 
     /** Adds {@code record} to the open slot and to the deduplication index. */
-    void addRecord(CommitRecord record) {
+    void addRecord(CommitRecord record, boolean mayUseReserve) {
         openSlot.records.add(record);
-        openSlot.sizeBytes += ENTRY_OVERHEAD_BYTES;
-        openSlot.mayUseReserve = false;
-        uncommittedBytes += ENTRY_OVERHEAD_BYTES;
-        hasUntrimmableEntries = true;
+        addBytes(ENTRY_OVERHEAD_BYTES, mayUseReserve);
         index.addRecord(record);
+    }
+
+    /** Adds {@code change} to the open slot and to the latest catalog. */
+    void addCatalogChange(CatalogChange change, boolean mayUseReserve) {
+        openSlot.catalogChanges.add(change);
+        addBytes(change.getSerializedSize(), mayUseReserve);
+        catalog.addChange(change);
+    }
+
+    private void addBytes(long sizeBytes, boolean mayUseReserve) {
+        openSlot.sizeBytes += sizeBytes;
+        openSlot.mayUseReserve &= mayUseReserve;
+        uncommittedBytes += sizeBytes;
+        hasUntrimmableEntries = true;
+    }
+
+    /** Lets the next entry start a slot. */
+    void sealOpenSlot() {
+        if (!openSlot.isEmpty()) {
+            sealSlot(false);
+        }
     }
 
     /** Call {@link #runAfterCommit} after the last entry of a request. */
     void addEntry(ShardId shard, LogEntry entry) {
         openSlot.sections.computeIfAbsent(shard, _ -> LogSection.newBuilder()).addEntries(entry);
-        long sizeBytes = entry.getRows().size() + ENTRY_OVERHEAD_BYTES;
-        openSlot.sizeBytes += sizeBytes;
+        long sizeBytes = entry.getRows().size() + entry.getSchema().getSerializedSize() + ENTRY_OVERHEAD_BYTES;
+        addBytes(sizeBytes, mayUseReserve(entry));
         openSlot.rowCount += entry.getRowCount();
-        openSlot.mayUseReserve &= mayUseReserve(entry);
-        uncommittedBytes += sizeBytes;
-        hasUntrimmableEntries = true;
-        // Checked after each entry, because an owner resends all of its pending entries in one request.
-        if (openSlot.sizeBytes >= FULL_STORE_SLOT_BYTES
+        // An owner resends all of its pending entries in one request. The entries of a record stay in one slot.
+        if (entry.getAttachment() != 0
+                && openSlot.sizeBytes >= FULL_STORE_SLOT_BYTES
                 && openSlot.rowCount == 0
                 && term.findRefusal().isPresent()
                 && SafetyRule.SLOTS_STAY_SMALL_WHILE_STORE_IS_FULL.isEnforced()) {
@@ -242,7 +263,7 @@ final class SlotPipeline {
                 : neededSlot.getAsLong() > lastCheckpointNeededSlot
                         && term.hasElapsed(lastCheckpointNanos, MAX_CHECKPOINT_AGE)
                         && SafetyRule.SLOW_STREAM_WRITES_CHECKPOINTS.isEnforced();
-        if (advancesStartSlot || hasNewIndexCheckpoint()) {
+        if (advancesStartSlot || hasNewIndexCheckpoint() || catalog.hasUnsealedPart()) {
             hasUntrimmableEntries = neededSlot.isPresent();
             sealSlot(true);
             advanceSlots();
@@ -256,6 +277,7 @@ final class SlotPipeline {
     private LogCheckpoint createCheckpoint() {
         return LogCheckpoint.newBuilder()
                 .setIndexName(index.getCheckpointName())
+                .setCatalog(catalog.createCheckpoint())
                 .addAllShards(
                         shards.values().stream().map(StreamShard::toMessage).toList())
                 .build();
@@ -297,6 +319,7 @@ final class SlotPipeline {
         long sizeBytes = bytesSinceCheckpoint + openSlot.sizeBytes;
         return slotCount >= MAX_CHECKPOINT_SLOT_COUNT
                 || hasNewIndexCheckpoint()
+                || catalog.hasUnsealedPart()
                 || sizeBytes >= MAX_CHECKPOINT_DISTANCE_BYTES
                 || (slotCount >= MIN_CHECKPOINT_SLOT_COUNT
                         && sizeBytes >= LOG_BYTES_PER_CHECKPOINT_BYTE * lastCheckpointBytes);
@@ -331,8 +354,10 @@ final class SlotPipeline {
                 hasCheckpoint && SafetyRule.LOG_CHECKPOINT_HOLDS_RECENT_REQUESTS.isEnforced() ? addRecentRequests() : 0;
         Slot slot = openSlot;
         openSlot = new Slot(slot.number + 1);
-        LogSlot.Builder content =
-                LogSlot.newBuilder().addAllRecords(slot.records).addAllRecentRequests(slot.recentRequests);
+        LogSlot.Builder content = LogSlot.newBuilder()
+                .addAllRecords(slot.records)
+                .addAllCatalogChanges(slot.catalogChanges)
+                .addAllRecentRequests(slot.recentRequests);
         slot.sections.forEach((id, section) -> content.addSections(section.setShard(id)
                 .setSlot(slot.number)
                 .setVolume(requireNonNull(shards.get(id)).getVolume())));
@@ -347,6 +372,7 @@ final class SlotPipeline {
                 slot.neededSlot = Math.min(slot.neededSlot, slot.number - requestSlotCount);
             }
             lastCheckpointIndexName = index.getCheckpointName();
+            catalog.recordSealedCheckpoint();
             lastCheckpointNeededSlot = slot.neededSlot;
             lastCheckpointNanos = term.loop.getNanoTime();
             lastCheckpointSlot = slot.number;

@@ -46,7 +46,7 @@ final class StreamAdmission {
     /** Logs each entry of an attachment once and in order, and none after the first entry of a later attachment. */
     void appendForOwner(OwnerAppend append, CompletableFuture<LogResponse> result) {
         recordOwnerPosition(append.getShard(), append.getNextSlot());
-        if (shards.containsKey(append.getShard())) {
+        if (hasAttachment(append.getShard())) {
             addOwnerEntries(append, result);
             return;
         }
@@ -59,7 +59,7 @@ final class StreamAdmission {
                             == append.getEntries(0).getAttachment()
                     && removedShardCount == removedCountBeforeRead) {
                 if (manifest.get().getLog().getNextSlot() > 0
-                        && !shards.containsKey(append.getShard())
+                        && !hasAttachment(append.getShard())
                         && SafetyRule.STREAM_WITHOUT_FLUSHED_SHARD_IS_REFUSED.isEnforced()) {
                     term.confirmDamage(() -> result.completeExceptionally(createLostLogError(manifest.get())));
                 } else {
@@ -69,6 +69,11 @@ final class StreamAdmission {
                 refuseAppend(append, "its manifest does not confirm the attachment", result);
             }
         });
+    }
+
+    private boolean hasAttachment(ShardId id) {
+        StreamShard shard = shards.get(id);
+        return shard != null && shard.attachment != 0;
     }
 
     private MergepoolException createLostLogError(Manifest manifest) {
@@ -120,6 +125,9 @@ final class StreamAdmission {
                 shard = StreamShard.recordEntry(shards, append.getShard(), entry, pipeline.getOpenSlot());
                 shard.lastFetchNanos = term.loop.getNanoTime();
                 pipeline.addEntry(shard.id, entry);
+                if (entry.getRowCount() > 0) {
+                    commits.recordTableChange(shard.id.getTableId());
+                }
                 if (entry.getKind() == LogEntry.Kind.OPEN) {
                     commits.handleOpenedShard(shard.id);
                 }

@@ -36,6 +36,7 @@ final class StreamFollower {
 
     final LeaderConnection connection;
     final CommitPositionReader positionReader;
+    final CatalogReplica catalog;
 
     private final HostContext context;
     private final LogConfiguration configuration;
@@ -58,12 +59,13 @@ final class StreamFollower {
     private long byteOffset;
     private String storeRefusal = "";
 
-    StreamFollower(HostContext context, StreamLeaders leaders, int streamIndex) {
+    StreamFollower(HostContext context, StreamLeaders leaders, int streamIndex, Runnable catalogListener) {
         this.context = context;
         this.configuration = context.configuration.log();
         this.connection = new LeaderConnection(
                 context, leaders, streamIndex, error -> List.copyOf(shards).forEach(shard -> shard.handleError(error)));
-        this.positionReader = new CommitPositionReader(context, connection);
+        this.catalog = new CatalogReplica(context, connection, catalogListener);
+        this.positionReader = new CommitPositionReader(context, connection, catalog);
     }
 
     void addShard(ShardLog shard) {
@@ -107,6 +109,7 @@ final class StreamFollower {
     void handleTick() {
         connection.handleTick(!shards.isEmpty());
         positionReader.handleTick();
+        catalog.handleTick();
         shards.forEach(ShardLog::resendEntries);
         isFullFetchDue |= !isFullFetchScheduled;
         startFetch();
@@ -167,8 +170,10 @@ final class StreamFollower {
         isFullFetchDue &= !isFull;
         hasDeferredFullFetch = isFullFetchDue;
         waitingShards.clear();
-        CompletableFuture<LogResponse> call =
+        CompletableFuture<LogResponse> response =
                 connection.callLeader(LogRequest.newBuilder().setFetch(fetch));
+        CompletableFuture<LogResponse> call =
+                fetch.getIsForRead() ? response.thenCompose(catalog::awaitVersion) : response;
         if (call.isDone()) {
             finishFetch(shardFetches, call);
         } else {
@@ -206,6 +211,7 @@ final class StreamFollower {
         byteOffset += Math.max(0, response.getStoredBytes() - leaderStoredBytes);
         leaderStoredBytes = response.getStoredBytes();
         storeRefusal = response.getStoreRefusal();
+        catalog.handleLeaderVersion(response.getCatalogVersion());
         ListMultimap<ShardId, LogSection> sections = Multimaps.index(response.getSectionsList(), LogSection::getShard);
         for (int index = 0; index < shardFetches.size(); index++) {
             ShardFetch fetch = shardFetches.get(index);

@@ -6,6 +6,7 @@ import io.mergepool.common.SafetyRule;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
+import io.mergepool.protocol.CatalogDelta;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.ShardId;
@@ -39,6 +40,7 @@ final class StreamLeader {
             StreamAdmission admission,
             SectionDelivery delivery,
             StreamTrimmer trimmer,
+            LeaderCatalog catalog,
             IndexCheckpointer indexCheckpointer) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(StreamLeader.class);
@@ -134,19 +136,27 @@ final class StreamLeader {
         SectionDelivery delivery = new SectionDelivery(term, shards, recovered.endSlot());
         IndexCheckpointer indexCheckpointer = recovered.indexCheckpointer();
         DeduplicationIndex index = indexCheckpointer.getIndex();
-        SlotPipeline pipeline = new SlotPipeline(term, shards, index, recovered.endSlot(), slot -> {
+        LeaderCatalog catalog = recovered.catalog();
+        SlotPipeline pipeline = new SlotPipeline(term, shards, index, catalog, recovered.endSlot(), slot -> {
+            catalog.handleCommittedSlot(slot);
             delivery.addCommittedSlot(slot);
             indexCheckpointer.handleCommittedSlot(slot);
         });
-        CommitAdmission commits =
-                new CommitAdmission(term, shards, pipeline, index, new OwnerDemands(term, localDemandListener));
+        CommitAdmission commits = new CommitAdmission(
+                term,
+                shards,
+                pipeline,
+                index,
+                new CatalogAdmission(term, catalog, pipeline),
+                new OwnerDemands(term, localDemandListener));
         StreamAdmission admission = new StreamAdmission(term, shards, pipeline, commits);
         parts = new Parts(
                 pipeline,
                 commits,
                 admission,
                 delivery,
-                new StreamTrimmer(term, shards, pipeline, admission),
+                new StreamTrimmer(term, shards, pipeline, admission, catalog),
+                catalog,
                 indexCheckpointer);
         if (isResigning) {
             clearLeader(parts);
@@ -178,7 +188,7 @@ final class StreamLeader {
             parts.indexCheckpointer().handleTick();
             // A slot in flight is in memory both as entries and encoded.
             memory.setBytes(2 * parts.pipeline().getUncommittedBytes()
-                    + parts.commits().getWaitingBytes()
+                    + parts.commits().getMemoryBytes()
                     + parts.delivery().computeBufferedBytes()
                     + parts.indexCheckpointer().getIndex().estimateMemoryBytes());
         }
@@ -213,6 +223,8 @@ final class StreamLeader {
                 || isResigning
                 || ((request.getFetch().getIsForRead()
                                 || request.getFetch().getIsForStatus()
+                                || request.getCatalogFetch().getIsForRead()
+                                || request.getCommit().hasCatalogEdit()
                                 || request.hasIndexQuery())
                         && SafetyRule.LEADER_CONFIRMS_READS_UNDER_LEASE.isEnforced()
                         && !lease.confirmRead(call.earlierRenewalCount()))) {
@@ -231,6 +243,12 @@ final class StreamLeader {
                             .complete(LogResponse.newBuilder()
                                     .setRefusal(CommitMessages.createRefusal(error))
                                     .build()));
+        } else if (request.hasCatalogFetch()) {
+            CatalogDelta delta = serving.catalog()
+                    .getCommittedCatalog()
+                    .createDelta(request.getCatalogFetch().getStartVersion());
+            call.result()
+                    .complete(LogResponse.newBuilder().setCatalogDelta(delta).build());
         } else if (request.hasOwnerAppend()) {
             serving.admission().appendForOwner(request.getOwnerAppend(), call.result());
             serving.admission().resumeDeferredAppends();
@@ -244,6 +262,8 @@ final class StreamLeader {
             serving.admission().resumeDeferredAppends();
             call.result()
                     .complete(response.setStoredBytes(serving.pipeline().getStoredBytes())
+                            .setCatalogVersion(
+                                    serving.catalog().getCommittedCatalog().getVersion())
                             .setStoreRefusal(term.findRefusal().orElse(""))
                             .build());
         }

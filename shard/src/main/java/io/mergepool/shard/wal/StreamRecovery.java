@@ -33,7 +33,11 @@ import java.util.stream.LongStream;
 /** The start of a term: it fences the previous leader's slots and rebuilds the stream's state from the last checkpoint. */
 final class StreamRecovery {
     /** @param endSlot the first slot of the new term */
-    record Result(Map<ShardId, StreamShard> shards, IndexCheckpointer indexCheckpointer, long endSlot) {}
+    record Result(
+            Map<ShardId, StreamShard> shards,
+            IndexCheckpointer indexCheckpointer,
+            LeaderCatalog catalog,
+            long endSlot) {}
 
     static final byte[] FENCE = StoredMessages.encodeMessage(LogSlot.getDefaultInstance());
 
@@ -42,6 +46,7 @@ final class StreamRecovery {
 
     private final LeaderTerm term;
     private final StoredStream stream;
+    private final LeaderCatalog catalog;
     /** The slots of the log that have at least one object. */
     private final NavigableMap<Long, Long> sizesBySlot = new TreeMap<>();
 
@@ -55,10 +60,14 @@ final class StreamRecovery {
     StreamRecovery(LeaderTerm term) {
         this.term = term;
         this.stream = term.getStream();
+        this.catalog = new LeaderCatalog(term);
     }
 
     CompletableFuture<Result> recoverStream() {
-        return findEndSlot().thenCompose(endSlot -> readToCheckpoint(endSlot).thenCompose(_ -> startSegment(endSlot)));
+        return findEndSlot()
+                .thenCompose(endSlot -> readToCheckpoint(endSlot)
+                        .thenCompose(_ -> catalog.recoverCatalog(lastSlots))
+                        .thenCompose(_ -> startSegment(endSlot)));
     }
 
     private CompletableFuture<Result> startSegment(long endSlot) {
@@ -66,7 +75,7 @@ final class StreamRecovery {
         return completeAdoptedSlots(endSlot)
                 .thenCompose(_ -> term.editRecord(record -> record.addSegments(
                         LogSegment.newBuilder().setTerm(term.number).setFirstSlot(endSlot))))
-                .thenApply(_ -> new Result(replaySlots(), indexCheckpointer, endSlot));
+                .thenApply(_ -> new Result(replaySlots(), indexCheckpointer, catalog, endSlot));
     }
 
     private CompletableFuture<Long> findEndSlot() {

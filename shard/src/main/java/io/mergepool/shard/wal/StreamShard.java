@@ -9,6 +9,7 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StreamShardState;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's state of one shard. The stored part is a function of the log and of the owner's flush reports. */
@@ -31,6 +32,8 @@ final class StreamShard {
     LogVolume room = LogVolume.getDefaultInstance();
     long overcommitRowCount;
     long overcommitBytes;
+    /** The slot of the first table edit after the last entry of an owner. The shard may have yet to join this stream. */
+    private OptionalLong firstEditSlot;
 
     // Not stored.
     final SectionBuffer sections = new SectionBuffer();
@@ -68,17 +71,24 @@ final class StreamShard {
         endSlot = state.getEndSlot();
         rowCount = state.getVolume().getRowCount();
         expandedBytes = state.getVolume().getExpandedBytes();
+        firstEditSlot = state.hasFirstEditSlot() ? OptionalLong.of(state.getFirstEditSlot()) : OptionalLong.empty();
         restoreCredit(state.getCredit());
     }
 
     /** Updates {@code shards} for an entry that is logged in {@code slot}, and returns the entry's shard. */
     static StreamShard recordEntry(Map<ShardId, StreamShard> shards, ShardId id, LogEntry entry, long slot) {
-        StreamShard shard = shards.get(id);
+        StreamShard previous = shards.get(id);
+        StreamShard shard = previous;
         if (shard == null || entry.getGeneration() > shard.generation) {
             shard = new StreamShard(StreamShardState.newBuilder()
                     .setShard(id)
                     .setGeneration(entry.getGeneration())
                     .build());
+            if (previous != null && previous.hasEditsForNextGeneration()) {
+                shard.neededSlot = previous.firstEditSlot.orElseThrow();
+                shard.endSlot = previous.endSlot;
+                shard.sections.discardSections(previous.endSlot);
+            }
             shards.put(id, shard);
         }
         shard.recordEntry(entry, slot);
@@ -89,6 +99,9 @@ final class StreamShard {
         if (entry.getAttachment() != 0) {
             attachment = entry.getAttachment();
             appendNumber = entry.getAppendNumber();
+            firstEditSlot = OptionalLong.empty();
+        } else if (ShardLog.isTableEdit(entry) && firstEditSlot.isEmpty()) {
+            firstEditSlot = OptionalLong.of(slot);
         }
         if (ShardLog.isControlEntry(entry)) {
             isOpen = entry.getKind() == LogEntry.Kind.OPEN;
@@ -99,6 +112,11 @@ final class StreamShard {
         endSlot = slot + 1;
         rowCount += entry.getRowCount();
         expandedBytes += entry.getExpandedBytes();
+    }
+
+    /** Returns whether the shard, if it is in another stream or in none, must replay table edits when it joins this one. */
+    boolean hasEditsForNextGeneration() {
+        return firstEditSlot.isPresent();
     }
 
     void restoreCredit(ShardCredit credit) {
@@ -200,8 +218,9 @@ final class StreamShard {
     }
 
     StreamShardState toMessage() {
-        return StreamShardState.newBuilder()
-                .setShard(id)
+        StreamShardState.Builder state = StreamShardState.newBuilder();
+        firstEditSlot.ifPresent(state::setFirstEditSlot);
+        return state.setShard(id)
                 .setGeneration(generation)
                 .setAttachment(attachment)
                 .setAppendNumber(appendNumber)

@@ -22,17 +22,24 @@ final class StreamTrimmer {
     private final Map<ShardId, StreamShard> shards;
     private final SlotPipeline pipeline;
     private final StreamAdmission admission;
+    private final LeaderCatalog catalog;
     private long lastTrimNanos;
     private long lastTrimStoredBytes;
     private long nextSweepNanos;
     private boolean isDeleting;
     private long recordedEndSlot;
 
-    StreamTrimmer(LeaderTerm term, Map<ShardId, StreamShard> shards, SlotPipeline pipeline, StreamAdmission admission) {
+    StreamTrimmer(
+            LeaderTerm term,
+            Map<ShardId, StreamShard> shards,
+            SlotPipeline pipeline,
+            StreamAdmission admission,
+            LeaderCatalog catalog) {
         this.term = term;
         this.shards = shards;
         this.pipeline = pipeline;
         this.admission = admission;
+        this.catalog = catalog;
         lastTrimNanos = term.loop.getNanoTime();
         nextSweepNanos = lastTrimNanos;
         recordedEndSlot = pipeline.getCommittedEndSlot();
@@ -54,6 +61,7 @@ final class StreamTrimmer {
         lastTrimStoredBytes = pipeline.getStoredBytes();
         shards.values().forEach(this::checkSilentShard);
         pipeline.checkpointIfFlushed();
+        catalog.writePartIfDue();
         isDeleting = true;
         term.handleResult(trimSlots().thenCompose(_ -> sweepSlots()), _ -> isDeleting = false);
     }
@@ -71,9 +79,10 @@ final class StreamTrimmer {
         term.handleResult(admission.readManifest(shard.id), result -> {
             shard.isManifestCheckInFlight = false;
             result.ifPresent(manifest -> {
-                if (manifest.getIsDropped() || manifest.getLog().getGeneration() > shard.generation) {
+                boolean hasLaterGeneration = manifest.getLog().getGeneration() > shard.generation;
+                if (manifest.getIsDropped() || (hasLaterGeneration && !shard.hasEditsForNextGeneration())) {
                     admission.removeShard(shard);
-                } else {
+                } else if (!hasLaterGeneration) {
                     shard.recordManifestPosition(manifest.getLog().getNextSlot());
                 }
             });
@@ -109,6 +118,7 @@ final class StreamTrimmer {
         nextSweepNanos = term.loop.getNanoTime()
                 + term.host.configuration.sweepInterval().toNanos();
         StoredStream stream = term.getStream();
+        term.handleResult(catalog.sweepParts(), _ -> {});
         return StoredStream.listObjects(term.store, stream.prefix())
                 .thenCompose(objects -> term.store.delete(objects.stream()
                         // Without its fence, a paused leader could acknowledge writes again.

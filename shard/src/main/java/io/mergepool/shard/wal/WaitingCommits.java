@@ -50,7 +50,9 @@ final class WaitingCommits {
     }
 
     private static long computeSizeBytes(PendingCommit commit) {
-        return commit.request.getSerializedSize() + BATCH_OVERHEAD_BYTES * commit.batches.size();
+        return commit.request.getSerializedSize()
+                + BATCH_OVERHEAD_BYTES * commit.batches.size()
+                + (commit.statementKeys == null ? 0 : commit.statementKeys.computeSizeBytes());
     }
 
     @Nullable

@@ -3,11 +3,11 @@ package io.mergepool.shard.write;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
-import io.mergepool.format.batch.EncodedBatch;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.Manifest;
+import io.mergepool.protocol.StatementSnapshot;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.compaction.KeyRanges;
 import io.mergepool.storage.DeltaReader;
@@ -26,13 +26,12 @@ import org.jspecify.annotations.Nullable;
  * failed, its files and unflushed blocks. For the shard's serial executor, except {@link #setManifest}.
  */
 final class LateRowFilter {
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Block(byte[] encodedRows, long firstSequence) {}
+    private record Blocks(List<byte[]> encodedRows, long firstSequence, long lastSequence) {}
 
     private final HostContext context;
     private final TableSchema schema;
     /** Guarded by this, like manifest. The flusher holds the same arrays, and reserves their memory. */
-    private final Deque<Block> unflushedBlocks = new ArrayDeque<>();
+    private final Deque<Blocks> unflushedBlocks = new ArrayDeque<>();
 
     private Manifest manifest;
 
@@ -44,16 +43,12 @@ final class LateRowFilter {
 
     synchronized void setManifest(Manifest durableManifest) {
         manifest = durableManifest;
-        unflushedBlocks.removeIf(block -> block.firstSequence <= durableManifest.getFlushedSequence());
+        unflushedBlocks.removeIf(blocks -> blocks.lastSequence <= durableManifest.getFlushedSequence());
     }
 
     /** Records accepted rows. */
-    synchronized void addBlocks(List<byte[]> blocks, long firstSequence) {
-        long sequence = firstSequence;
-        for (byte[] block : blocks) {
-            unflushedBlocks.add(new Block(block, sequence));
-            sequence += new EncodedBatch(block, 0, block.length).getRowCount();
-        }
+    synchronized void addBlocks(List<byte[]> blocks, long firstSequence, long lastSequence) {
+        unflushedBlocks.add(new Blocks(List.copyOf(blocks), firstSequence, lastSequence));
     }
 
     /**
@@ -61,8 +56,13 @@ final class LateRowFilter {
      *
      * @param table null unless it has every accepted row
      */
-    int[] selectAcceptedRows(RowBatch rows, long expiredSequence, @Nullable ShardTable table) {
-        VersionFilter filter = new VersionFilter(schema, rows, expiredSequence, context.environment.pageCache());
+    int[] selectAcceptedRows(
+            RowBatch rows,
+            long expiredSequence,
+            @Nullable StatementSnapshot statementSnapshot,
+            @Nullable ShardTable table) {
+        VersionFilter filter =
+                new VersionFilter(schema, rows, expiredSequence, statementSnapshot, context.environment.pageCache());
         if (table != null) {
             try (ShardSnapshot snapshot = table.acquireSnapshot()) {
                 filter.searchSnapshot(snapshot);
@@ -76,13 +76,20 @@ final class LateRowFilter {
     /** Holds the metadata of only one base file at a time. */
     private void searchFiles(VersionFilter filter) {
         List<FileMetadata> files;
-        List<Block> blocks;
+        List<Blocks> blocks;
         synchronized (this) {
             files = manifest.getFilesList();
             blocks = List.copyOf(unflushedBlocks);
         }
         FileCache cache = context.environment.fileCache();
-        blocks.forEach(block -> filter.searchRows(BatchCodec.decode(block.encodedRows), block.firstSequence));
+        for (Blocks group : blocks) {
+            long sequence = group.firstSequence;
+            for (byte[] block : group.encodedRows) {
+                RowBatch rows = BatchCodec.decode(block);
+                filter.searchRows(rows, sequence);
+                sequence += rows.rowCount();
+            }
+        }
         DeltaReader.readDeltaFiles(schema, files, cache, filter::searchRows);
         for (FileMetadata metadata : KeyRanges.selectFiles(files, FileKind.BASE)) {
             BaseFile file = BaseFile.open(metadata, schema, 0, cache);

@@ -14,6 +14,7 @@ import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.ProducerState;
+import io.mergepool.protocol.StatementSnapshot;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.StoredFileErrors;
 import io.mergepool.shard.ownership.OwnedShard;
@@ -52,7 +53,7 @@ final class RowPublisher {
 
     private final HostContext context;
     private final OwnedShard shard;
-    private final @Nullable LateRowFilter filter;
+    private final LateRowFilter filter;
     private final RangeSet<Long> blindSequences = TreeRangeSet.create();
     private volatile long committedSequence;
     private volatile long firstUnappliedSlot = Long.MAX_VALUE;
@@ -66,7 +67,7 @@ final class RowPublisher {
         this.shard = shard;
         this.committedSequence = shard.getManifest().getFlushedSequence();
         this.expiredSequence = shard.getManifest().getExpiredSequence();
-        this.filter = shard.getSchema().versioning() == null ? null : new LateRowFilter(context, shard.getManifest());
+        this.filter = new LateRowFilter(context, shard.getManifest());
     }
 
     /** Returns the sequence of the last accepted row. Thread-safe. */
@@ -86,9 +87,7 @@ final class RowPublisher {
 
     /** Event loop only. */
     void handleManifestChange() {
-        if (filter != null) {
-            filter.setManifest(shard.getManifest());
-        }
+        filter.setManifest(shard.getManifest());
     }
 
     /** Serial executor only. */
@@ -172,19 +171,25 @@ final class RowPublisher {
     private void applyEntries(List<LogEntry> entries, List<byte[]> blocks, Deque<Integer> acceptedCounts) {
         List<byte[]> batches = new ArrayList<>();
         for (LogEntry entry : entries) {
-            if (entry.getExpiredSequence() > expiredSequence) {
-                applyBatches(batches, blocks, acceptedCounts);
+            if (entry.getExpiredSequence() > expiredSequence || entry.hasSnapshot()) {
+                applyBatches(batches, null, blocks, acceptedCounts);
                 batches.clear();
-                expiredSequence = entry.getExpiredSequence();
+                expiredSequence = Math.max(expiredSequence, entry.getExpiredSequence());
             }
-            if (entry.getRowCount() > 0) {
+            if (entry.getRowCount() > 0 && entry.hasSnapshot()) {
+                applyBatches(List.of(entry.getRows().toByteArray()), entry.getSnapshot(), blocks, acceptedCounts);
+            } else if (entry.getRowCount() > 0) {
                 batches.add(entry.getRows().toByteArray());
             }
         }
-        applyBatches(batches, blocks, acceptedCounts);
+        applyBatches(batches, null, blocks, acceptedCounts);
     }
 
-    private void applyBatches(List<byte[]> batches, List<byte[]> blocks, Deque<Integer> acceptedCounts) {
+    private void applyBatches(
+            List<byte[]> batches,
+            @Nullable StatementSnapshot snapshot,
+            List<byte[]> blocks,
+            Deque<Integer> acceptedCounts) {
         int startIndex = 0;
         for (List<EncodedBatch> group : shard.isLoaded()
                 ? BatchCodec.groupBySize(parseBatches(batches))
@@ -192,7 +197,11 @@ final class RowPublisher {
             try (MemoryReservation memory =
                     context.environment.memory().createReservation(shard.getTenantName(), MemoryUse.LOG)) {
                 blocks.addAll(applyGroup(
-                        group, batches.subList(startIndex, startIndex + group.size()), acceptedCounts, memory));
+                        group,
+                        batches.subList(startIndex, startIndex + group.size()),
+                        snapshot,
+                        acceptedCounts,
+                        memory));
             }
             startIndex += group.size();
         }
@@ -204,13 +213,17 @@ final class RowPublisher {
 
     /** Returns the blocks to flush, also if the rows could not be published. */
     private List<byte[]> applyGroup(
-            List<EncodedBatch> group, List<byte[]> batches, Deque<Integer> acceptedCounts, MemoryReservation memory) {
+            List<EncodedBatch> group,
+            List<byte[]> batches,
+            @Nullable StatementSnapshot snapshot,
+            Deque<Integer> acceptedCounts,
+            MemoryReservation memory) {
         ShardTable table = tableError == null && shard.isLoaded() ? shard.getTable() : null;
         int rowCount = group.stream().mapToInt(EncodedBatch::getRowCount).sum();
         long publicationBytes = group.stream()
                 .mapToLong(PreparedBatch::estimatePublicationBytes)
                 .sum();
-        if (filter == null) {
+        if (snapshot == null && shard.getSchema().versioning() == null) {
             memory.setBytes(table == null ? 0 : publicationBytes);
             group.forEach(batch -> acceptedCounts.add(batch.getRowCount()));
             return publishRows(table, () -> EncodedBatch.decodeAll(group), rowCount, batches);
@@ -218,21 +231,18 @@ final class RowPublisher {
         // The accepted rows are a second copy.
         memory.setBytes(2 * publicationBytes + (long) VersionFilter.BYTES_PER_ROW * rowCount);
         RowBatch rows = EncodedBatch.decodeAll(group);
-        int[] selection = filter.selectAcceptedRows(rows, expiredSequence, table);
+        int[] selection = filter.selectAcceptedRows(rows, expiredSequence, snapshot, table);
         countAcceptedRows(group, selection, acceptedCounts);
         if (selection.length == 0) {
             return List.of();
         }
         boolean hasLateRows = selection.length < rowCount;
         RowBatch acceptedRows = hasLateRows ? RowBatches.selectRows(rows, selection, selection.length) : rows;
-        long firstSequence = committedSequence + 1;
-        List<byte[]> blocks = publishRows(
+        return publishRows(
                 table,
                 () -> acceptedRows,
                 selection.length,
                 hasLateRows ? List.of(BatchCodec.encode(acceptedRows)) : batches);
-        filter.addBlocks(blocks, firstSequence);
-        return blocks;
     }
 
     private static void countAcceptedRows(List<EncodedBatch> group, int[] selection, Deque<Integer> acceptedCounts) {
@@ -253,18 +263,20 @@ final class RowPublisher {
             @Nullable ShardTable table, Supplier<RowBatch> decodedRows, int rowCount, List<byte[]> batches) {
         long firstSequence = committedSequence + 1;
         committedSequence = firstSequence + rowCount - 1;
+        List<byte[]> blocks = batches;
         if (table != null) {
             try {
                 RowBatch rows = decodedRows.get();
                 table.publish(table.prepare(rows), firstSequence);
                 if (batches.size() > 1 && rowCount / batches.size() < MIN_BLOCK_ROW_COUNT) {
-                    return List.of(BatchCodec.encode(rows));
+                    blocks = List.of(BatchCodec.encode(rows));
                 }
             } catch (RuntimeException error) {
                 tableError = error;
                 shard.handleTableError(error);
             }
         }
-        return batches;
+        filter.addBlocks(blocks, firstSequence, committedSequence);
+        return blocks;
     }
 }

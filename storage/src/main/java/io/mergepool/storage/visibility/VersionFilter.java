@@ -11,6 +11,7 @@ import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.key.Keys;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.LongVector;
+import io.mergepool.protocol.StatementSnapshot;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.file.BaseFile;
 import io.mergepool.storage.file.SortedRun;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * the highest sequence, has a higher version or is a tombstone of the same version. An expired tombstone and a row of a dropped
  * partition have no version. A merge removes no other latest row, so the result does not depend on merges.
  *
+ * <p>Rows that apply as of a {@link StatementSnapshot} precede the rows with higher sequences than it, and so lose a tie with them.
+ * In a table without a version column, all rows tie. A key that the snapshot had, and that now has no row, was deleted since.
+ *
  * <p>Search all earlier rows of the shard, and then call {@link #selectAcceptedRows} once. For one thread; methods may block.
  */
 public final class VersionFilter {
@@ -41,7 +45,11 @@ public final class VersionFilter {
     /** Keys whose cache misses overlap. */
     private static final int GROUP_SIZE = 64;
 
+    private static final int NO_VERSION_COLUMN = -1;
+    private static final LongVector ZERO_VERSION = new LongVector(new long[1], null);
+
     private final TableSchema schema;
+    private final @Nullable StatementSnapshot statementSnapshot;
     private final int columnIndex;
     private final RowBatch rows;
     private final long[] rowVersions;
@@ -59,11 +67,19 @@ public final class VersionFilter {
     private final @Nullable RowReference[] fileRows;
 
     /** @param expiredSequence the tombstones up to this sequence have passed their retention */
-    public VersionFilter(TableSchema schema, RowBatch rows, long expiredSequence, ColumnPageCache pageCache) {
+    public VersionFilter(
+            TableSchema schema,
+            RowBatch rows,
+            long expiredSequence,
+            @Nullable StatementSnapshot statementSnapshot,
+            ColumnPageCache pageCache) {
         this.schema = schema;
-        this.columnIndex = requireNonNull(schema.versioning()).getColumnIndex();
+        this.statementSnapshot = statementSnapshot;
+        this.columnIndex = schema.versioning() == null
+                ? NO_VERSION_COLUMN
+                : schema.versioning().getColumnIndex();
         this.rows = rows;
-        this.rowVersions = ((LongVector) rows.columns().get(columnIndex)).values();
+        this.rowVersions = getVersions(rows).values();
         this.index = new BatchKeyIndex(new KeyCodec(schema).encodeKeys(rows), rows.rowCount());
         this.expiredSequence = expiredSequence;
         this.values = new ValueReader(pageCache);
@@ -74,6 +90,12 @@ public final class VersionFilter {
         this.fileRows = new RowReference[rows.rowCount()];
     }
 
+    private LongVector getVersions(RowBatch batch) {
+        return columnIndex == NO_VERSION_COLUMN
+                ? new LongVector(new long[batch.rowCount()], null)
+                : (LongVector) batch.columns().get(columnIndex);
+    }
+
     /** Searches all rows of a shard. Nothing may be published or installed meanwhile. */
     public void searchSnapshot(ShardSnapshot snapshot) {
         for (int start = 0; start < rows.rowCount(); start += GROUP_SIZE) {
@@ -81,13 +103,15 @@ public final class VersionFilter {
         }
         List<SortedRun> runs = snapshot.fileSet.runs;
         for (int runIndex = 0; runIndex < runs.size(); runIndex++) {
-            long maxVersion = runs.subList(runIndex, runs.size()).stream()
-                    .mapToLong(SortedRun::getMaxVersion)
-                    .max()
-                    .orElseThrow();
+            long maxVersion = statementSnapshot != null
+                    ? Long.MAX_VALUE
+                    : runs.subList(runIndex, runs.size()).stream()
+                            .mapToLong(SortedRun::getMaxVersion)
+                            .max()
+                            .orElseThrow();
             searchRun(runs.get(runIndex), maxVersion);
         }
-        readFileRows(/* needsSequences= */ false);
+        readFileRows(/* needsSequences= */ statementSnapshot != null);
     }
 
     /** Searches one base file of a shard whose rows are not in memory. The file may be closed afterwards. */
@@ -100,7 +124,7 @@ public final class VersionFilter {
     public void searchRows(RowBatch storedRows, long firstSequence) {
         BytesVector keys = new KeyCodec(schema).encodeKeys(storedRows);
         long[] hashes = Keys.computeHashes(keys, storedRows.rowCount());
-        LongVector storedVersions = (LongVector) storedRows.columns().get(columnIndex);
+        LongVector storedVersions = getVersions(storedRows);
         for (int storedRow = 0; storedRow < hashes.length; storedRow++) {
             int rowIndex = index.findFirstRow(keys, storedRow, hashes[storedRow]);
             if (rowIndex >= 0 && firstSequence + storedRow > sequences[rowIndex]) {
@@ -116,7 +140,27 @@ public final class VersionFilter {
 
     /** Returns the ascending indexes of the rows that are not late. */
     public int[] selectAcceptedRows() {
-        return IntStream.range(0, rows.rowCount()).filter(this::acceptRow).toArray();
+        IntStream rowIndexes = IntStream.range(0, rows.rowCount());
+        if (statementSnapshot != null) {
+            // A separate pass, because acceptRow replaces the stored rows with the batch's own.
+            rowIndexes = IntStream.of(rowIndexes
+                    .filter(rowIndex -> !isOverwritten(rowIndex, statementSnapshot))
+                    .toArray());
+        }
+        return (columnIndex == NO_VERSION_COLUMN ? rowIndexes : rowIndexes.filter(this::acceptRow)).toArray();
+    }
+
+    private boolean isOverwritten(int rowIndex, StatementSnapshot snapshot) {
+        int firstRow = index.getFirstRow(rowIndex);
+        // A merge may have removed such a tombstone, so it must have the same result as no row.
+        if (!hasVersion[firstRow] || (columnIndex == NO_VERSION_COLUMN && tombstones[firstRow])) {
+            return snapshot.getHasAllKeys() && SafetyRule.ROW_AS_OF_SNAPSHOT_SKIPS_DELETED_KEY.isEnforced();
+        }
+        boolean isTie = columnIndex == NO_VERSION_COLUMN
+                || (versions[firstRow] == rowVersions[rowIndex] && tombstones[firstRow] == rows.isTombstone(rowIndex));
+        return isTie
+                && sequences[firstRow] > snapshot.getSequence()
+                && SafetyRule.ROW_AS_OF_SNAPSHOT_PRECEDES_LATER_ROWS.isEnforced();
     }
 
     private boolean acceptRow(int rowIndex) {
@@ -160,7 +204,9 @@ public final class VersionFilter {
             if (sequence != Segment.NO_LOCATION) {
                 MemoryChunk chunk = memtable.getChunk(sequence);
                 int chunkRow = MemoryChunk.getRowIndex(sequence);
-                LongVector stored = values.readValue(chunk.apply(columnIndex), chunkRow);
+                LongVector stored = columnIndex == NO_VERSION_COLUMN
+                        ? ZERO_VERSION
+                        : values.readValue(chunk.apply(columnIndex), chunkRow);
                 setLatestRow(
                         rowIndex,
                         sequence,
@@ -218,7 +264,9 @@ public final class VersionFilter {
     private void readFileRows(boolean needsSequences) {
         for (RowReference row : fileRows) {
             if (row != null) {
-                values.prefetchValue(getFile(row), columnIndex, row.rowIndex());
+                if (columnIndex != NO_VERSION_COLUMN) {
+                    values.prefetchValue(getFile(row), columnIndex, row.rowIndex());
+                }
                 if (getFile(row).metadata.getTombstoneCount() > 0) {
                     values.prefetchValue(getFile(row), getFile(row).reader.getDeletedColumnIndex(), row.rowIndex());
                 }
@@ -241,7 +289,7 @@ public final class VersionFilter {
             setLatestRow(
                     rowIndex,
                     needsSequences || mayBeExpired ? readSequence(row) : sequences[rowIndex],
-                    values.readLong(file, columnIndex, row.rowIndex()),
+                    columnIndex == NO_VERSION_COLUMN ? 0 : values.readLong(file, columnIndex, row.rowIndex()),
                     isTombstone,
                     isDropped(dropped, rowIndex, file.metadata.getMaxSequence()));
             fileRows[rowIndex] = null;

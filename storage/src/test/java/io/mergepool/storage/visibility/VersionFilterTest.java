@@ -66,9 +66,9 @@ final class VersionFilterTest {
     private static int[] selectAcceptedRows(ShardTable table, RowBatch rows) {
         ColumnPageCache pageCache = new ColumnPageCache(MemoryManager.createUnlimited());
         try (ShardSnapshot snapshot = table.acquireSnapshot()) {
-            VersionFilter snapshotFilter = new VersionFilter(SCHEMA, rows, 4, pageCache);
+            VersionFilter snapshotFilter = new VersionFilter(SCHEMA, rows, 4, null, pageCache);
             snapshotFilter.searchSnapshot(snapshot);
-            VersionFilter fileFilter = new VersionFilter(SCHEMA, rows, 4, pageCache);
+            VersionFilter fileFilter = new VersionFilter(SCHEMA, rows, 4, null, pageCache);
             snapshot.fileSet.files.forEach(fileFilter::searchFile);
             int[] selection = snapshotFilter.selectAcceptedRows();
             assertThat(fileFilter.selectAcceptedRows()).isEqualTo(selection);

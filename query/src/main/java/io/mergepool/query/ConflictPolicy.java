@@ -1,0 +1,82 @@
+package io.mergepool.query;
+
+import com.google.common.collect.Comparators;
+import io.mergepool.protocol.ReadSet;
+import io.mergepool.protocol.ReadSet.BlindWriteRule;
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * Escalates one statement from each evaluation to the next, so that it commits beside other statements and feeds.
+ *
+ * <ol>
+ *   <li>After any conflict, the statements that would conflict with the next evaluation wait for it.
+ *   <li>After the first conflict of a short statement, blind writes wait too.
+ *   <li>Otherwise the next evaluation commits as of its snapshot.
+ *   <li>If that may insert keys and is refused repeatedly, the blind writes with tombstones wait.
+ * </ol>
+ *
+ * <p>For one thread at a time.
+ */
+public final class ConflictPolicy {
+    private static final Duration MAX_SHORT_EVALUATION = Duration.ofMillis(50);
+    private static final Duration MIN_PRIORITY = Duration.ofMillis(150);
+    private static final Duration MAX_PRIORITY = Duration.ofMinutes(10);
+    private static final int MAX_DOUBLING_COUNT = 4;
+    private static final int CONFLICT_COUNT_BEFORE_DELAYING_DELETES = 3;
+
+    private final long statementId;
+    private final boolean mayInsertKeys;
+    private int conflictCount;
+    private boolean wasShort;
+
+    /**
+     * @param statementId random
+     * @param mayInsertKeys false only if every key that the statement writes has a live row in its snapshot
+     */
+    public ConflictPolicy(long statementId, boolean mayInsertKeys) {
+        // A blind write has the id 0.
+        this.statementId = statementId | 1;
+        this.mayInsertKeys = mayInsertKeys;
+    }
+
+    /** Returns whether the batches of the current evaluation need their {@code snapshot_sequence}. */
+    public boolean isAsOfSnapshot() {
+        return conflictCount > (wasShort ? 1 : 0);
+    }
+
+    /** @param reads has the position and the tables of the current evaluation */
+    public ReadSet completeReadSet(ReadSet reads, Duration evaluationTime) {
+        if (conflictCount == 0) {
+            wasShort = evaluationTime.compareTo(MAX_SHORT_EVALUATION) <= 0;
+        }
+        Duration priority = MIN_PRIORITY
+                .plus(evaluationTime.multipliedBy(2))
+                .multipliedBy(1L << Math.min(conflictCount, MAX_DOUBLING_COUNT));
+        BlindWriteRule asOfRule = mayInsertKeys ? BlindWriteRule.SKIP_UPSERTED_KEYS : BlindWriteRule.SKIP_READ_KEYS;
+        return reads.toBuilder()
+                .setStatementId(statementId)
+                .setPriorityMillis(Comparators.min(priority, MAX_PRIORITY).toMillis())
+                .setDelaysBlindWrites(
+                        conflictCount == 0
+                                ? wasShort
+                                : mayInsertKeys && conflictCount >= CONFLICT_COUNT_BEFORE_DELAYING_DELETES)
+                .setBlindWriteRule(isAsOfSnapshot() ? asOfRule : BlindWriteRule.REFUSE)
+                .build();
+    }
+
+    /** Call it after a refusal with the reason CONFLICT, before the next evaluation. */
+    public void recordConflict() {
+        conflictCount++;
+    }
+
+    /**
+     * Returns the read set of a record without rows that ends the statement's priority before its expiry. Send it if the current
+     * evaluation fails or needs no record.
+     */
+    public Optional<ReadSet> createRelease() {
+        return conflictCount == 0
+                ? Optional.empty()
+                : Optional.of(ReadSet.newBuilder().setStatementId(statementId).build());
+    }
+}

@@ -1,0 +1,95 @@
+package io.mergepool.shard.wal;
+
+import io.mergepool.common.SafetyRule;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The keys of one kind of access by a term's latest records, in bounded memory. An evicted access counts as one of its whole
+ * table, and an evicted table as an access of all tables. Leader loop only.
+ */
+final class AccessWindow {
+    private record Access(long slot, TableKeys keys) {}
+
+    private static final class TableAccesses {
+        final Deque<Access> accesses = new ArrayDeque<>(1);
+        long lastEvictedSlot = -1;
+    }
+
+    private static final int TABLE_OVERHEAD_BYTES = 160;
+
+    private final long maxBytes;
+    private final Map<Long, TableAccesses> tablesById = new HashMap<>();
+    /** The table of each access, in log order. */
+    private final Deque<TableAccesses> evictionQueue = new ArrayDeque<>();
+
+    private long accessBytes;
+    private long lastSlotOfEvictedTables = -1;
+
+    AccessWindow(long maxBytes) {
+        this.maxBytes = maxBytes;
+    }
+
+    /** @param slot at least that of every earlier call */
+    void addAccess(long slot, TableKeys keys) {
+        if (keys.isEmpty()) {
+            return;
+        }
+        TableAccesses table = tablesById.computeIfAbsent(keys.tableId(), _ -> new TableAccesses());
+        table.accesses.add(new Access(slot, keys));
+        evictionQueue.add(table);
+        accessBytes += keys.computeSizeBytes();
+        while (getSizeBytes() > maxBytes && !evictionQueue.isEmpty()) {
+            evictOldestAccess();
+        }
+        if (getSizeBytes() - accessBytes > maxBytes * 3 / 4) {
+            evictEmptyTables();
+        }
+    }
+
+    private void evictOldestAccess() {
+        TableAccesses table = evictionQueue.removeFirst();
+        Access access = table.accesses.removeFirst();
+        table.lastEvictedSlot = access.slot;
+        accessBytes -= access.keys.computeSizeBytes();
+    }
+
+    private void evictEmptyTables() {
+        for (TableAccesses table : tablesById.values()) {
+            if (table.accesses.isEmpty()) {
+                lastSlotOfEvictedTables = Math.max(lastSlotOfEvictedTables, table.lastEvictedSlot);
+            }
+        }
+        tablesById.values().removeIf(table -> table.accesses.isEmpty());
+    }
+
+    /**
+     * Returns whether a slot from {@code position} on may have accessed one of the keys. A true result stays true.
+     *
+     * @param firstUncheckedSlot at least {@code position}. The caller knows that the slots between them have no such access
+     */
+    boolean hasAccess(KeyMatcher matcher, long position, long firstUncheckedSlot) {
+        TableAccesses table = tablesById.get(matcher.keys.tableId());
+        long lastEvictedSlot = Math.max(lastSlotOfEvictedTables, table == null ? -1 : table.lastEvictedSlot);
+        if (lastEvictedSlot >= position && SafetyRule.EVICTED_ACCESS_CONFLICTS.isEnforced()) {
+            return true;
+        }
+        if (table != null) {
+            for (Access access : table.accesses.reversed()) {
+                if (access.slot < firstUncheckedSlot) {
+                    break;
+                }
+                if (matcher.overlapsKeys(access.keys)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    long getSizeBytes() {
+        return accessBytes + (long) TABLE_OVERHEAD_BYTES * tablesById.size();
+    }
+}

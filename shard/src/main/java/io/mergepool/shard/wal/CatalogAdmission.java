@@ -1,0 +1,88 @@
+package io.mergepool.shard.wal;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
+import io.mergepool.protocol.CatalogChange;
+import io.mergepool.protocol.CatalogEdit;
+import io.mergepool.protocol.CommitRecord;
+import io.mergepool.protocol.CommitRequest;
+import io.mergepool.shard.catalog.CatalogEditor;
+import io.mergepool.shard.catalog.CatalogPreconditions;
+import io.mergepool.shard.catalog.StreamCatalog;
+import java.util.Optional;
+
+/** Checks commit records against the latest catalogs, and logs their edits. Leader loop only. */
+final class CatalogAdmission {
+    /** An upper bound on a section with one DROP_PARTITIONS entry, without its range. */
+    private static final int DROP_SECTION_BYTES = 56;
+
+    private final LeaderTerm term;
+    private final LeaderCatalog catalog;
+    private final SlotPipeline pipeline;
+
+    CatalogAdmission(LeaderTerm term, LeaderCatalog catalog, SlotPipeline pipeline) {
+        this.term = term;
+        this.catalog = catalog;
+        this.pipeline = pipeline;
+    }
+
+    long getCommittedVersion() {
+        return catalog.getCommittedCatalog().getVersion();
+    }
+
+    /** Returns the change that {@code request} makes if it is logged in this task. Throws the error with which it is refused. */
+    Optional<CatalogChange> checkRequest(CommitRequest request) {
+        StreamCatalog latest = catalog.getLatestCatalog();
+        if (request.hasCatalogPrecondition() && SafetyRule.LEADER_CHECKS_CATALOG_PRECONDITION.isEnforced()) {
+            long plannedVersion = request.getCatalogPrecondition().getCatalogVersion();
+            if (plannedVersion > latest.getVersion()) {
+                throw new MergepoolException(
+                        ErrorCode.NOT_OWNER,
+                        "The leader of log stream %d has catalog version %d, below the record's catalog_version=%d"
+                                .formatted(term.streamIndex, latest.getVersion(), plannedVersion));
+            }
+            CatalogPreconditions.checkPrecondition(latest, request);
+        }
+        if (!request.hasCatalogEdit()) {
+            return Optional.empty();
+        }
+        CommitRecord record = request.getRecord();
+        Optional<CatalogChange> change = CatalogEditor.evaluateEdit(
+                latest, record.getTenantName(), record.getTenantId(), request.getCatalogEdit());
+        if (request.getCatalogEdit().hasAddColumn() || request.getCatalogEdit().hasDropPartitions()) {
+            throw new MergepoolException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "The log has no shard entry for change="
+                            + request.getCatalogEdit().getChangeCase());
+        }
+        return change;
+    }
+
+    /** Returns whether {@code edit} frees space or concerns a token, and is small enough for the reserve of a full store. */
+    static boolean mayUseReserve(CatalogEdit edit, Optional<CatalogChange> change) {
+        long sizeBytes = change.map(CatalogChange::getSerializedSize).orElse(0);
+        if (edit.hasDropPartitions() && change.isPresent()) {
+            sizeBytes += (long) change.get().getTenant().getTables(0).getShardCount()
+                    * (DROP_SECTION_BYTES
+                            + edit.getDropPartitions().getPartitions().getSerializedSize());
+        }
+        return switch (edit.getChangeCase()) {
+            case CREATE_TENANT, DELETE_TENANT, SET_TOKEN, DROP_TABLE, SET_RETENTION, DROP_PARTITIONS ->
+                sizeBytes <= SlotPipeline.FULL_STORE_SLOT_BYTES;
+            default -> false;
+        };
+    }
+
+    /** Seals the open slot if it could exceed what a full store accepts. Call it before any part of the edit's record is added. */
+    void prepareSlot() {
+        if (term.findRefusal().isPresent()) {
+            pipeline.sealOpenSlot();
+        }
+    }
+
+    /** Adds {@code change}, and the entries for its table's shards, to the open slot. */
+    void logChange(CatalogEdit edit, CatalogChange change, boolean mayUseReserve) {
+        pipeline.addCatalogChange(change, mayUseReserve);
+    }
+}

@@ -1,0 +1,82 @@
+package io.mergepool.shard.wal;
+
+import com.google.common.collect.Iterables;
+import io.mergepool.common.SafetyRule;
+import io.mergepool.protocol.ReadSet.BlindWriteRule;
+import io.mergepool.protocol.TableWrite;
+import java.util.List;
+
+/**
+ * Decides whether a statement's record can still take effect as if it had been logged at its snapshot's position. See
+ * journal/statement-conflicts.md. Leader loop only.
+ */
+final class ConflictDetector {
+    private final long firstSlot;
+    // Separate, so that a feed's upserts evict nothing that a long statement needs.
+    private final AccessWindow statementReads;
+    private final AccessWindow statementWrites;
+    private final AccessWindow blindUpserts;
+    private final AccessWindow blindDeletes;
+
+    /** @param firstSlot the first slot of the term */
+    ConflictDetector(long firstSlot, long maxBytes) {
+        this.firstSlot = firstSlot;
+        this.statementReads = new AccessWindow(maxBytes / 8);
+        this.statementWrites = new AccessWindow(maxBytes / 8);
+        this.blindUpserts = new AccessWindow(maxBytes / 2);
+        this.blindDeletes = new AccessWindow(maxBytes / 4);
+    }
+
+    void recordCommit(PendingCommit commit, long slot) {
+        StatementKeys statement = commit.statementKeys;
+        if (statement != null) {
+            statement.reads().forEach(read -> statementReads.addAccess(slot, read.keys));
+            statement.writes().forEach(write -> statementWrites.addAccess(slot, write.keys));
+            return;
+        }
+        for (TableWrite write : commit.request.getCommit().getWritesList()) {
+            blindUpserts.addAccess(slot, TableKeys.selectUpsertedKeys(write));
+            blindDeletes.addAccess(slot, TableKeys.selectDeletedKeys(write));
+        }
+    }
+
+    /** Records a change of any rows of a table, which conflicts with every statement that uses the table. */
+    void recordTableChange(long tableId, long slot) {
+        statementWrites.addAccess(slot, TableKeys.selectTable(tableId));
+    }
+
+    /** Once the open slot is committed, a true result holds for every copy of the record, also in later terms. */
+    boolean hasConflict(PendingCommit commit, StatementKeys keys, long openSlot) {
+        BlindWriteRule rule = commit.readSet.getBlindWriteRule();
+        boolean hasConflict =
+                (commit.readSet.getPosition() < firstSlot && SafetyRule.SNAPSHOT_BEFORE_TERM_CONFLICTS.isEnforced())
+                        || (hasAccess(statementWrites, keys.reads(), commit)
+                                && SafetyRule.STATEMENT_WRITE_CONFLICTS_WITH_READ.isEnforced())
+                        || (hasAccess(statementWrites, keys.writes(), commit)
+                                && SafetyRule.STATEMENT_WRITE_CONFLICTS_WITH_WRITE.isEnforced())
+                        || (hasAccess(statementReads, keys.writes(), commit)
+                                && SafetyRule.STATEMENT_READ_CONFLICTS_WITH_WRITE.isEnforced())
+                        || (rule != BlindWriteRule.SKIP_READ_KEYS
+                                && hasAccess(blindDeletes, keys.writes(), commit)
+                                && SafetyRule.BLIND_DELETE_CONFLICTS_WITH_WRITE.isEnforced())
+                        || (rule == BlindWriteRule.REFUSE
+                                && hasAccess(blindUpserts, keys.writes(), commit)
+                                && SafetyRule.BLIND_UPSERT_CONFLICTS_WITH_WRITE.isEnforced());
+        if (!hasConflict) {
+            commit.firstUncheckedSlot = openSlot;
+        }
+        return hasConflict;
+    }
+
+    private static boolean hasAccess(AccessWindow window, List<KeyMatcher> keys, PendingCommit commit) {
+        return Iterables.any(
+                keys, matcher -> window.hasAccess(matcher, commit.readSet.getPosition(), commit.firstUncheckedSlot));
+    }
+
+    long getSizeBytes() {
+        return statementReads.getSizeBytes()
+                + statementWrites.getSizeBytes()
+                + blindUpserts.getSizeBytes()
+                + blindDeletes.getSizeBytes();
+    }
+}
