@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -26,9 +27,18 @@ final class SimulatedQuery {
     private final SimulatedNode coordinator;
     private final List<OwnerRead> reads = new ArrayList<>();
     private final Map<ShardId, Map<Long, Row>> rowsByShard = new LinkedHashMap<>();
+    private final Map<ShardId, Long> lastSequencesByShard = new LinkedHashMap<>();
+    private final boolean hasDelays;
+    private long position;
     private boolean isClosed;
 
     SimulatedQuery(SimulatedCluster cluster, SimulatedNode coordinator) {
+        this(cluster, coordinator, true);
+    }
+
+    /** @param hasDelays whether some calls and scans are delayed by up to 1.5 s */
+    SimulatedQuery(SimulatedCluster cluster, SimulatedNode coordinator, boolean hasDelays) {
+        this.hasDelays = hasDelays;
         this.cluster = cluster;
         this.simulator = cluster.simulator;
         this.coordinator = coordinator;
@@ -51,13 +61,27 @@ final class SimulatedQuery {
                 reads.add(new OwnerRead(owner, ownedShards, owner.host.beginRead(ownedShards))));
         var _ = coordinator.process.getExit().thenRun(this::closeReads);
         CompletableFuture<?> scan = reads.size() == 1 && simulator.drawBoolean(0.7)
-                ? scanSnapshots(ShardRead::acquireLatestSnapshots)
+                ? scanSnapshots(
+                        read -> read.holdPosition().thenCompose(heldPosition -> acquireSnapshots(read, heldPosition)))
                 : choosePosition(cluster.homeStreams.applyAsInt(shards.getFirst()))
-                        .thenCompose(position -> scanSnapshots(read -> read.acquireSnapshots(position)));
+                        .thenCompose(chosenPosition -> scanSnapshots(read -> acquireSnapshots(read, chosenPosition)));
         return scan.whenComplete((_, _) -> closeReads()).thenApply(_ -> {
             simulator.recordEvent(reads.size() == 1 ? "query of one owner" : "query of several owners", "");
             return rowsByShard;
         });
+    }
+
+    long getPosition() {
+        return position;
+    }
+
+    long getLastSequence(ShardId shard) {
+        return Objects.requireNonNull(lastSequencesByShard.get(shard));
+    }
+
+    private CompletableFuture<List<ShardSnapshot>> acquireSnapshots(ShardRead read, long snapshotPosition) {
+        position = snapshotPosition;
+        return read.acquireSnapshots(snapshotPosition);
     }
 
     /** A real coordinator asks the owners only after a failure with the leader's position. */
@@ -74,7 +98,9 @@ final class SimulatedQuery {
                         snapshots -> tryScanSnapshots(read.shards(), snapshots),
                         task -> read.owner()
                                 .process
-                                .schedule(simulator.drawMillis(0, simulator.drawBoolean(0.2) ? 1500 : 0), task)));
+                                .schedule(
+                                        simulator.drawMillis(0, hasDelays && simulator.drawBoolean(0.2) ? 1500 : 0),
+                                        task)));
     }
 
     private boolean tryScanSnapshots(List<ShardId> shards, List<ShardSnapshot> snapshots) {
@@ -82,6 +108,7 @@ final class SimulatedQuery {
             return false;
         }
         for (int index = 0; index < shards.size(); index++) {
+            lastSequencesByShard.put(shards.get(index), snapshots.get(index).getLastSequence());
             rowsByShard.put(shards.get(index), TestTable.readRows(simulator, snapshots.get(index)));
         }
         return true;
@@ -94,7 +121,8 @@ final class SimulatedQuery {
                         .thenComposeAsync(
                                 _ -> callOwner(read, handler),
                                 task -> coordinator.process.schedule(
-                                        simulator.drawMillis(0, simulator.drawElement(List.of(0, 0, 0, 200, 1500))),
+                                        simulator.drawMillis(
+                                                0, hasDelays ? simulator.drawElement(List.of(0, 0, 0, 200, 1500)) : 0),
                                         task)))
                 .toList();
         return HostContext.combineFutures(calls)

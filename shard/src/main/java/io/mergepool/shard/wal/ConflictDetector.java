@@ -48,28 +48,29 @@ final class ConflictDetector {
     /** Once the open slot is committed, a true result holds for every copy of the record, also in later terms. */
     boolean hasConflict(PendingCommit commit, StatementKeys keys, long openSlot) {
         BlindWriteRule rule = commit.readSet.getBlindWriteRule();
-        boolean hasConflict = (commit.readSet.getPosition() < firstSlot
-                        && SafetyRule.SNAPSHOT_BEFORE_TERM_CONFLICTS.isEnforced())
-                || hasAccess(statementWrites, keys.reads(), commit, SafetyRule.STATEMENT_WRITE_CONFLICTS_WITH_READ)
-                || hasAccess(statementWrites, keys.writes(), commit, SafetyRule.STATEMENT_WRITE_CONFLICTS_WITH_WRITE)
-                || hasAccess(statementReads, keys.writes(), commit, SafetyRule.STATEMENT_READ_CONFLICTS_WITH_WRITE)
-                || (rule != BlindWriteRule.SKIP_READ_KEYS
-                        && hasAccess(blindDeletes, keys.writes(), commit, SafetyRule.BLIND_DELETE_CONFLICTS_WITH_WRITE))
-                || (rule == BlindWriteRule.REFUSE
-                        && hasAccess(
-                                blindUpserts, keys.writes(), commit, SafetyRule.BLIND_UPSERT_CONFLICTS_WITH_WRITE));
+        boolean hasConflict =
+                (commit.readSet.getPosition() < firstSlot && SafetyRule.SNAPSHOT_BEFORE_TERM_CONFLICTS.isEnforced())
+                        || (hasAccess(statementWrites, keys.reads(), commit)
+                                && SafetyRule.STATEMENT_WRITE_CONFLICTS_WITH_READ.isEnforced())
+                        || (hasAccess(statementWrites, keys.writes(), commit)
+                                && SafetyRule.STATEMENT_WRITE_CONFLICTS_WITH_WRITE.isEnforced())
+                        || (hasAccess(statementReads, keys.writes(), commit)
+                                && SafetyRule.STATEMENT_READ_CONFLICTS_WITH_WRITE.isEnforced())
+                        || (rule != BlindWriteRule.SKIP_READ_KEYS
+                                && hasAccess(blindDeletes, keys.writes(), commit)
+                                && SafetyRule.BLIND_DELETE_CONFLICTS_WITH_WRITE.isEnforced())
+                        || (rule == BlindWriteRule.REFUSE
+                                && hasAccess(blindUpserts, keys.writes(), commit)
+                                && SafetyRule.BLIND_UPSERT_CONFLICTS_WITH_WRITE.isEnforced());
         if (!hasConflict) {
             commit.firstUncheckedSlot = openSlot;
         }
         return hasConflict;
     }
 
-    private static boolean hasAccess(
-            AccessWindow window, List<KeyMatcher> keys, PendingCommit commit, SafetyRule rule) {
-        return rule.isEnforced()
-                && Iterables.any(
-                        keys,
-                        matcher -> window.hasAccess(matcher, commit.readSet.getPosition(), commit.firstUncheckedSlot));
+    private static boolean hasAccess(AccessWindow window, List<KeyMatcher> keys, PendingCommit commit) {
+        return Iterables.any(
+                keys, matcher -> window.hasAccess(matcher, commit.readSet.getPosition(), commit.firstUncheckedSlot));
     }
 
     long getSizeBytes() {

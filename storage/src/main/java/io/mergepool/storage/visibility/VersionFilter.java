@@ -103,11 +103,13 @@ public final class VersionFilter {
         }
         List<SortedRun> runs = snapshot.fileSet.runs;
         for (int runIndex = 0; runIndex < runs.size(); runIndex++) {
-            long maxVersion = runs.subList(runIndex, runs.size()).stream()
-                    .mapToLong(SortedRun::getMaxVersion)
-                    .max()
-                    .orElseThrow();
-            searchRun(runs.get(runIndex), statementSnapshot == null ? maxVersion : Long.MAX_VALUE);
+            long maxVersion = statementSnapshot != null
+                    ? Long.MAX_VALUE
+                    : runs.subList(runIndex, runs.size()).stream()
+                            .mapToLong(SortedRun::getMaxVersion)
+                            .max()
+                            .orElseThrow();
+            searchRun(runs.get(runIndex), maxVersion);
         }
         readFileRows(/* needsSequences= */ statementSnapshot != null);
     }
@@ -262,7 +264,9 @@ public final class VersionFilter {
     private void readFileRows(boolean needsSequences) {
         for (RowReference row : fileRows) {
             if (row != null) {
-                values.prefetchValue(getFile(row), columnIndex, row.rowIndex());
+                if (columnIndex != NO_VERSION_COLUMN) {
+                    values.prefetchValue(getFile(row), columnIndex, row.rowIndex());
+                }
                 if (getFile(row).metadata.getTombstoneCount() > 0) {
                     values.prefetchValue(getFile(row), getFile(row).reader.getDeletedColumnIndex(), row.rowIndex());
                 }

@@ -1,0 +1,297 @@
+package io.mergepool.simulation;
+
+import static io.mergepool.simulation.ScriptedCluster.SHARD;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Maps;
+import io.mergepool.common.SafetyRule;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.protocol.CommitRequest;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.shard.write.BacklogBound;
+import io.mergepool.simulation.SimulatedBucket.Fault;
+import io.mergepool.simulation.TestTable.Row;
+import io.mergepool.testsupport.DetectsRemoval;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Statements that commit as records, beside other statements and blind writes. */
+class StatementConflictTest {
+    private static final ShardId OTHER_SHARD =
+            ShardId.newBuilder().setTableId(2).build();
+    private static final TestTable TABLE = TestTable.createTable(TestTable.Layout.PARTITIONED_BY_FIRST_KEY);
+    private static final BacklogBound BOUND = new BacklogBound(1_000_000, 2 << 20, 10_000);
+    private static final Duration LONG_EVALUATION = Duration.ofSeconds(1);
+
+    private ScriptedCluster script = new ScriptedCluster(BOUND, TABLE);
+    private int evaluationCount;
+
+    private final class Evaluation {
+        final SimulatedStatement statement;
+        CommitRequest request;
+
+        Evaluation(SimulatedStatement statement) {
+            this.statement = statement;
+            this.request = script.simulator.waitForResult(statement.evaluateStatement(LONG_EVALUATION));
+        }
+
+        Evaluation removeReads() {
+            request = request.toBuilder()
+                    .setReadSet(request.getReadSet().toBuilder().clearTables())
+                    .build();
+            return this;
+        }
+
+        void commitRecord() {
+            script.simulator.waitForResult(statement.commitRequest(request));
+        }
+
+        void assertConflict() {
+            assertThatThrownBy(this::commitRecord).matches(SimulatedStatement::isConflict);
+        }
+    }
+
+    /** UPDATE table SET value = value + 10 */
+    private SimulatedStatement createIncrement(SimulatedNode coordinator) {
+        return new SimulatedStatement(script.cluster, coordinator, List.of(SHARD), false, snapshot -> {
+            evaluationCount++;
+            return Map.of(
+                    SHARD,
+                    script.cluster.table.createBatch(snapshot.get(SHARD).entrySet().stream()
+                            .map(row -> Map.entry(
+                                    row.getKey(),
+                                    Optional.of(new Row(row.getValue().value() + 10, 1))))
+                            .toList()));
+        });
+    }
+
+    private SimulatedStatement createIncrement() {
+        return createIncrement(script.owner);
+    }
+
+    private SimulatedStatement createInsert(List<ShardId> readShards, ShardId target, long... ids) {
+        return new SimulatedStatement(
+                script.cluster, script.owner, readShards, true, _ -> Map.of(target, script.createUpserts(100, ids)));
+    }
+
+    /** Overwrites id 1 with the value 1 during a first evaluation, and returns the second. */
+    private Evaluation evaluateAsOfSnapshot(SimulatedStatement statement) {
+        Evaluation first = new Evaluation(statement);
+        script.upsertRows(1, 1);
+        first.assertConflict();
+        return new Evaluation(statement);
+    }
+
+    private Map<Long, Long> readValues() {
+        script.simulator.waitForResult(script.owner.host.awaitAcknowledgedWrites(List.of(SHARD)));
+        return Maps.transformValues(script.queryRows(), Row::value);
+    }
+
+    private void failFlushes() {
+        script.cluster.bucket.setFaultScript(request -> request.operation() == SimulatedBucket.Operation.PUT
+                        && request.key().endsWith(".delta")
+                ? Fault.FAIL
+                : Fault.NONE);
+    }
+
+    /** Sends one request after another, and adds their latencies to {@code latencies}. */
+    private void repeatRequest(Supplier<CompletableFuture<?>> request, List<Duration> latencies) {
+        long startNanos = script.simulator.loop.getNanoTime();
+        var _ = request.get().thenRun(() -> {
+            latencies.add(Duration.ofNanos(script.simulator.loop.getNanoTime() - startNanos));
+            repeatRequest(request, latencies);
+        });
+    }
+
+    @DetectsRemoval(SafetyRule.STATEMENT_WRITE_CONFLICTS_WITH_READ)
+    void refusesStatementWhoseSourceWasWritten() {
+        script.createShard(OTHER_SHARD, "tenant");
+        Evaluation reader = new Evaluation(createInsert(List.of(SHARD, OTHER_SHARD), SHARD, 1));
+        new Evaluation(createInsert(List.of(OTHER_SHARD), OTHER_SHARD, 2)).commitRecord();
+        reader.assertConflict();
+    }
+
+    @DetectsRemoval(SafetyRule.STATEMENT_READ_CONFLICTS_WITH_WRITE)
+    void refusesStatementWhoseTargetWasReadAfterALaterBlindWrite() {
+        script.createShard(OTHER_SHARD, "tenant");
+        Evaluation writer = new Evaluation(createInsert(List.of(SHARD), SHARD, 1));
+        script.upsertRows(1, 2);
+        new Evaluation(createInsert(List.of(SHARD, OTHER_SHARD), OTHER_SHARD, 2)).commitRecord();
+        writer.assertConflict();
+    }
+
+    @DetectsRemoval(SafetyRule.STATEMENT_WRITE_CONFLICTS_WITH_WRITE)
+    void refusesOnlyTheInsertWhoseKeyALaterStatementHasWritten() {
+        Evaluation sameKey = new Evaluation(createInsert(List.of(SHARD), SHARD, 1)).removeReads();
+        Evaluation otherKey = new Evaluation(createInsert(List.of(SHARD), SHARD, 2)).removeReads();
+        new Evaluation(createInsert(List.of(SHARD), SHARD, 1)).removeReads().commitRecord();
+        otherKey.commitRecord();
+        sameKey.assertConflict();
+    }
+
+    @DetectsRemoval(SafetyRule.BLIND_UPSERT_CONFLICTS_WITH_WRITE)
+    void refusesStatementWhoseKeyWasUpserted() {
+        script.upsertRows(0, 1, 2);
+        evaluateAsOfSnapshot(createIncrement()).commitRecord();
+        assertThat(readValues()).isEqualTo(Map.of(1L, 11L, 2L, 10L));
+    }
+
+    @Test
+    void commitsBesideBlindWritesOfOtherKeys() {
+        script.upsertRows(0, 1);
+        Evaluation update = new Evaluation(createIncrement());
+        script.upsertRows(0, 2, 3);
+        script.deleteRows(3);
+        update.commitRecord();
+        assertThat(readValues()).isEqualTo(Map.of(1L, 10L, 2L, 0L));
+    }
+
+    @DetectsRemoval(SafetyRule.SNAPSHOT_BEFORE_TERM_CONFLICTS)
+    void refusesSnapshotOfEarlierTerm() {
+        script.upsertRows(0, 1);
+        Evaluation update = new Evaluation(createIncrement(script.startNode("coordinator")));
+        script.deleteRows(1);
+        script.restartOwner();
+        update.assertConflict();
+    }
+
+    @DetectsRemoval(SafetyRule.EVICTED_ACCESS_CONFLICTS)
+    void refusesSnapshotBeforeTheWindow() {
+        script.createShard(OTHER_SHARD, "tenant");
+        script.upsertRows(0, 1);
+        Evaluation update = new Evaluation(createIncrement());
+        Evaluation otherTable = new Evaluation(createInsert(List.of(OTHER_SHARD), OTHER_SHARD, 1));
+        LongStream.range(1, 500).forEach(id -> script.upsertRows(1, id));
+        update.assertConflict();
+        otherTable.commitRecord();
+    }
+
+    @DetectsRemoval(SafetyRule.ROW_AS_OF_SNAPSHOT_PRECEDES_LATER_ROWS)
+    void keepsNewerRowsInFilesAndInMemory() {
+        script.upsertRows(0, 1, 2, 3, 4);
+        Evaluation update = evaluateAsOfSnapshot(createIncrement());
+        script.upsertRows(2, 2);
+        script.compactFully();
+        failFlushes();
+        script.upsertRows(3, 3);
+        update.commitRecord();
+
+        Map<Long, Long> expectedValues = Map.of(1L, 11L, 2L, 2L, 3L, 3L, 4L, 10L);
+        assertThat(readValues()).isEqualTo(expectedValues);
+        script.restartOwner();
+        assertThat(readValues()).isEqualTo(expectedValues);
+    }
+
+    @DetectsRemoval(SafetyRule.ROW_AS_OF_SNAPSHOT_SKIPS_DELETED_KEY)
+    void keepsKeyDeletedWhoseTombstoneAMergeHasDropped() {
+        script.upsertRows(0, 1, 2);
+        Evaluation update = evaluateAsOfSnapshot(createIncrement());
+        script.deleteRows(2);
+        script.compactFully();
+        update.commitRecord();
+        assertThat(readValues()).isEqualTo(Map.of(1L, 11L));
+    }
+
+    @Test
+    void replaysOnFilesWithoutTheTombstone() {
+        script.upsertRows(0, 1, 2);
+        Evaluation update = evaluateAsOfSnapshot(createIncrement());
+        script.deleteRows(2);
+        script.requestCompaction(true);
+        ScriptedCluster.Attempt merge = script.beginQueuedJob();
+        failFlushes();
+        update.commitRecord();
+        merge.installResult();
+        script.restartOwner();
+
+        assertThat(script.getManifest().getFilesList()).singleElement().matches(file -> file.getRowCount() == 1);
+        assertThat(readValues()).isEqualTo(Map.of(1L, 11L));
+    }
+
+    @DetectsRemoval(SafetyRule.BLIND_DELETE_CONFLICTS_WITH_WRITE)
+    void insertsAsOfSnapshotUnlessOneOfItsKeysWasDeleted() {
+        Evaluation second = evaluateAsOfSnapshot(createInsert(List.of(SHARD), SHARD, 1, 2, 3));
+        script.deleteRows(2);
+        second.assertConflict();
+
+        Evaluation third = new Evaluation(second.statement);
+        script.writeRows(
+                TABLE.createBatch(List.of(Map.entry(3L, Optional.of(new Row(3, 0))), Map.entry(4L, Optional.empty()))),
+                null);
+        third.commitRecord();
+        assertThat(readValues()).isEqualTo(Map.of(1L, 100L, 2L, 100L, 3L, 3L));
+    }
+
+    @Test
+    void highestVersionWinsAndTheFeedWinsATie() {
+        script = new ScriptedCluster(BOUND, TABLE.addVersioning(Duration.ofDays(1)));
+        script.upsertRows(0, 1, 2, 3, 4);
+        Evaluation update = evaluateAsOfSnapshot(createIncrement());
+        script.upsertRows(9, 2);
+        script.upsertRows(10, 3);
+        script.upsertRows(11, 4);
+        script.compactFully();
+        update.commitRecord();
+
+        assertThat(readValues()).isEqualTo(Map.of(1L, 11L, 2L, 10L, 3L, 10L, 4L, 11L));
+        assertThat(script.queryRows().values()).extracting(Row::counter).containsExactly(1L, 1L, 0L, 0L);
+    }
+
+    @Test
+    void concurrentIncrementsNeedAtMostTwoEvaluationsEach() {
+        script.upsertRows(0, 1);
+        Stream.generate(() -> createIncrement().executeStatement(Duration.ZERO))
+                .limit(20)
+                .toList()
+                .forEach(script.simulator::waitForResult);
+
+        assertThat(readValues()).isEqualTo(Map.of(1L, 200L));
+        assertThat(evaluationCount).isLessThan(40);
+    }
+
+    @Test
+    void longStatementCommitsBesideShortStatementsWithoutDelayingAFeed() {
+        script.upsertRows(0, 1, 2);
+        List<Duration> feedLatencies = new ArrayList<>();
+        List<Duration> statementLatencies = new ArrayList<>();
+        repeatRequest(() -> script.commitRows(script.createUpserts(0, 1)), feedLatencies);
+        repeatRequest(() -> createInsert(List.of(SHARD), SHARD, 3).executeStatement(Duration.ZERO), statementLatencies);
+
+        script.simulator.waitForResult(createIncrement().executeStatement(LONG_EVALUATION));
+        statementLatencies.clear();
+        script.waitUntil(() -> statementLatencies.size() > 1);
+
+        assertThat(evaluationCount).isEqualTo(2);
+        assertThat(readValues()).containsEntry(2L, 10L);
+        assertThat(feedLatencies).isNotEmpty().allMatch(latency -> latency.compareTo(LONG_EVALUATION.dividedBy(2)) < 0);
+    }
+
+    @Test
+    void longInsertCommitsBesideAFeedThatDeletesItsKey() {
+        RowBatch tombstone = TABLE.createBatch(List.of(Map.entry(1L, Optional.empty())));
+        repeatRequest(() -> script.commitRows(tombstone), new ArrayList<>());
+
+        script.simulator.waitForResult(createInsert(List.of(SHARD), SHARD, 1, 2).executeStatement(LONG_EVALUATION));
+
+        assertThat(readValues()).containsEntry(2L, 100L);
+    }
+
+    @Test
+    void priorityOfAbandonedStatementExpires() {
+        script.upsertRows(0, 1);
+        evaluateAsOfSnapshot(createIncrement());
+
+        script.simulator.waitForResult(createIncrement().executeStatement(Duration.ZERO));
+
+        assertThat(readValues()).isEqualTo(Map.of(1L, 11L));
+    }
+}
