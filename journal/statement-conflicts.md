@@ -1,0 +1,41 @@
+# Conflicts of statements at the leader
+
+## Problem
+
+Each shard checked a statement only against its own writes, so a DELETE with a subquery on another table removed rows that had been
+written again meanwhile. A statement that is a query at one position and one commit record needs one check for all its tables, which
+must neither slow feeds nor starve beside them.
+
+## The rule
+
+| Option | Result |
+|---|---|
+| Refuse if another statement wrote what this one read, or a blind write changed one of its keys | Not serializable. A and B both copy table S into T, a feed changes S between their snapshots, and the older A commits last: T goes back to old values. If B instead reads S and T, it sees the feed but not A, though A precedes the feed |
+| Also refuse if a blind write changed anything that was read | A statement on a table with a feed never commits |
+| **Two overlapping statements conflict if either writes what the other reads or writes** | Chosen. Each statement can then be ordered at its snapshot, and each blind write at its position. It costs a second evaluation for a writer that overlaps a reading statement |
+
+A query between a blind write and the commit of an older statement sees the former without the latter. That is accepted.
+
+## The window
+
+Reads of statements, writes of statements, upserts and tombstones each have their own window, so that a feed's upserts evict nothing
+that a long statement needs. Eviction keeps each table's last slot, so a busy table causes no conflict in an idle one. A blind write
+costs the leader one copy of its hashes. The sender hashes the keys again: the hash that selects a shard covers only the distribution
+columns, and is not computed for a table with one shard. Neither cost has been measured.
+
+A conflict is final for every copy of the record, so the sender may report it even after a call with an unknown outcome.
+
+## Commits as of the snapshot
+
+A merge may drop a feed's tombstone before the statement commits, or before a replay. For a key that the statement read, a missing row
+proves the delete, so no tombstone is needed. For an inserted key it proves nothing. Holding tombstones back would need a logged begin
+record and a logged expiry. Instead the leader refuses such a record if a tombstone has one of its keys' hashes. The price is that a
+feed that keeps deleting the keys of a long INSERT waits for one whole evaluation.
+
+## What failed
+
+- The leader's rule without the owner's filter overwrites a feed's rows. The two must never be deployed apart.
+- The first filter read the maximum version of base files also in tables without a version column, and failed the shard. Only the tests
+  that merge between snapshot and commit found it.
+- Twenty concurrent increments of one row took 43 evaluations (simulated) with queries that randomly stall for up to 1.5 s, longer than
+  a priority lasts. Without stalls they take fewer than 40.
