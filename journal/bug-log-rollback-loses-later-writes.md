@@ -1,6 +1,6 @@
 # A rollback of the bucket under a running node loses later writes
 
-Found by an independent model tester. Partly fixed.
+Found by an independent model tester.
 
 **Symptom.** A blob service was recovered from a lagging Raft log while a storage node ran. The node then acknowledged 20 writes, and had 15 or 16 of them after a restart.
 
@@ -8,8 +8,8 @@ Found by an independent model tester. Partly fixed.
 
 **Fix.** The procedure stops the storage nodes first. Owner appends now carry `next_slot`, as fetches do. While the highest such value is beyond the open slot, the leader declines the shard's direct appends and, after confirming its term, fails its owner appends with `CORRUPT_DATA`. An intact log cannot cause that error, because all slots below an owner's position were committed. In three runs on real processes, the first write after the recovery failed with it.
 
-**Open.** A new leader accepts direct appends for a silent owner before it knows the position. Those below the position are lost, without an error if the log passes it before the owner calls. Reading the manifest first would delay writes in each ordinary failover, and would miss a flush that lands later, so it was not implemented.
+**A new leader** at first accepted writes for a silent owner before it knew the position. It now asks every member for its shards' positions and its catalog version while it waits for the previous lease, and reads the manifest of a shard that nobody has reported before that shard's first write. The manifest alone would miss a flush that lands later, and the members alone would miss a dead owner. An owner that does not answer in time and has not flushed can still lose the writes below its position.
 
-**Cost.** One integer in each owner append, and one map lookup for each fetched position.
+**Cost.** One integer in each owner append, and one map lookup for each fetched position. For each change of leader: one call to each member, and one manifest read before the first write to each shard of a dead owner.
 
-**Test.** `LogRollbackTest`, with an `@ExpectedFailure` for the open case.
+**Test.** `LogRollbackTest`.

@@ -2,7 +2,6 @@ package io.mergepool.simulation;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.format.TableSchema;
 import io.mergepool.protocol.CatalogTenant;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRequest;
@@ -39,10 +38,7 @@ final class BlindWriter {
         long rowCount = 0;
         for (Map.Entry<ShardId, byte[]> entry : rowsByShard.entrySet()) {
             ShardBatch batch = CommitMessages.createBatches(
-                            TableSchema.fromMessage(cluster.bucketChecker
-                                    .getManifest(entry.getKey())
-                                    .getSchema()),
-                            Map.of(entry.getKey().getShardIndex(), entry.getValue()))
+                            cluster.table.schema(), Map.of(entry.getKey().getShardIndex(), entry.getValue()))
                     .getFirst();
             writesByTableId
                     .computeIfAbsent(entry.getKey().getTableId(), TableWrite.newBuilder()::setTableId)

@@ -13,7 +13,6 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.store.StoredMessages;
 import io.mergepool.testsupport.DetectsRemoval;
-import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Function;
@@ -34,14 +33,26 @@ class LogRollbackTest {
 
     /** Writes and flushes rows, kills the leader, and restores the stream's objects from before those rows. */
     private void rollBackLog() {
+        Map<String, byte[]> earlierObjects = copyLog();
+        writeRows();
+        script.requestCompaction(false);
+        restoreLog(earlierObjects);
+    }
+
+    private Map<String, byte[]> copyLog() {
         simulator.advanceTime(Duration.ofSeconds(2));
-        Map<String, byte[]> earlierObjects = bucket.listKeys(STREAM_PREFIX).stream()
+        return bucket.listKeys(STREAM_PREFIX).stream()
                 .collect(Collectors.toMap(
                         Function.identity(), key -> bucket.readObject(key).orElseThrow()));
+    }
+
+    private void writeRows() {
         for (int id = 0; id < LOST_SLOT_COUNT; id++) {
             script.upsertRows(1, id);
         }
-        script.requestCompaction(false);
+    }
+
+    private void restoreLog(Map<String, byte[]> earlierObjects) {
         firstLeader.process.kill();
         bucket.removeListener(script.cluster.bucketChecker);
         bucket.getContents().delete(bucket.listKeys(STREAM_PREFIX)).join();
@@ -115,8 +126,26 @@ class LogRollbackTest {
                 .isTrue();
     }
 
-    @Test
-    @ExpectedFailure("A new leader accepts writes for a silent owner without reading the shard's manifest")
+    @DetectsRemoval(SafetyRule.NEW_LEADER_QUERIES_MEMBER_POSITIONS)
+    void acknowledgesNoWriteBelowPositionOfOwnerThatHasNotFoundNewLeader() {
+        simulator.waitForResult(firstLeader.host.releaseShard(SHARD));
+        script.acquireOnNewNode("second");
+        SimulatedNode successor = script.startNode("third");
+        Map<String, byte[]> earlierObjects = copyLog();
+        // The owner can neither flush nor read the stream's record.
+        bucket.setFaultScript(request ->
+                request.processName().equals("second") && !request.key().contains("/leases/")
+                        ? SimulatedBucket.Fault.FAIL
+                        : SimulatedBucket.Fault.NONE);
+        writeRows();
+        restoreLog(earlierObjects);
+        script.owner = successor;
+        script.createShard(OTHER_SHARD, "tenant");
+
+        assertWriteIsRefused();
+    }
+
+    @DetectsRemoval(SafetyRule.NEW_LEADER_READS_MANIFEST_OF_SILENT_OWNER)
     void acknowledgesNoWriteBeforeOwnerReportsPosition() {
         rollBackLog();
         script.owner = script.startNode("second");

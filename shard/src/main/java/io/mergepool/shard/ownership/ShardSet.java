@@ -89,7 +89,7 @@ public final class ShardSet {
         membership = new GroupLeases(context, lease.getLease());
         senderFence = new SenderFence(context, membership);
         leaseStamper = new LeaseStamper(context, lease.getLease());
-        log = new GroupLog(context, senderFence, leaseStamper);
+        log = new GroupLog(context, membership::getLiveNodes, senderFence, leaseStamper);
         backlog = new Backlog(
                 context.environment.random(),
                 context.configuration.backlogBound(),

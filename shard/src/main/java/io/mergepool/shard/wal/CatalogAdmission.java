@@ -34,6 +34,9 @@ final class CatalogAdmission {
     /** Returns the change that {@code request} makes if it is logged in this task. Throws the error with which it is refused. */
     Optional<CatalogChange> checkRequest(CommitRequest request) {
         StreamCatalog latest = catalog.getLatestCatalog();
+        if (request.hasCatalogPrecondition() || request.hasCatalogEdit()) {
+            term.rollbackCheck.checkCatalogVersion(latest.getVersion());
+        }
         if (request.hasCatalogPrecondition() && SafetyRule.LEADER_CHECKS_CATALOG_PRECONDITION.isEnforced()) {
             long plannedVersion = request.getCatalogPrecondition().getCatalogVersion();
             if (plannedVersion > latest.getVersion()) {

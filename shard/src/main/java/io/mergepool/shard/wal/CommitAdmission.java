@@ -117,6 +117,11 @@ final class CommitAdmission {
                 term.confirmDamage(() -> refuseCommit(commit, error));
                 return;
             }
+            if (shard != null && shard.isPositionUnknown) {
+                term.rollbackCheck.readManifestPosition(shard, () -> handleOpenedShard(batch.shardId));
+                commit.blockedBatches.add(batch);
+                continue;
+            }
             boolean isClosed =
                     shard != null && !shard.isOpen && SafetyRule.CLOSED_SHARD_GETS_NO_BLIND_WRITE.isEnforced();
             commit.hasMetClosedShard |= isClosed;

@@ -14,6 +14,7 @@ import io.mergepool.shard.HostContext;
 import io.mergepool.shard.catalog.StreamCatalog;
 import io.mergepool.shard.catalog.TenantCatalogs;
 import io.mergepool.shard.ownership.LeaseStamper;
+import io.mergepool.shard.ownership.NodeMember;
 import io.mergepool.shard.ownership.SenderFence;
 import io.mergepool.shard.write.ShardHeadroom;
 import java.util.List;
@@ -24,6 +25,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** A node's part in its group's log streams, as a writer, a follower and a leader; see docs/protocol.md. */
@@ -70,9 +72,13 @@ public final class GroupLog implements TenantCatalogs {
     private final List<IntConsumer> catalogListeners = new CopyOnWriteArrayList<>();
     private volatile boolean isIsolated;
 
-    public GroupLog(HostContext context, SenderFence senderFence, LeaseStamper leaseStamper) {
+    public GroupLog(
+            HostContext context,
+            Supplier<List<NodeMember>> members,
+            SenderFence senderFence,
+            LeaseStamper leaseStamper) {
         this.context = context;
-        this.leaders = new StreamLeaders(context, senderFence, leaseStamper, this::fetchDemands);
+        this.leaders = new StreamLeaders(context, members, senderFence, leaseStamper, this::fetchDemands);
         var _ = context.termination.thenRun(
                 () -> followersByStream.values().forEach(follower -> follower.connection.failCalls()));
     }
@@ -179,6 +185,14 @@ public final class GroupLog implements TenantCatalogs {
         if (request.hasDemandNotification()) {
             fetchDemands(request.getStreamIndex());
             return CompletableFuture.completedFuture(LogResponse.getDefaultInstance());
+        }
+        if (request.hasPositionQuery()) {
+            return CompletableFuture.supplyAsync(
+                    () -> LogResponse.newBuilder()
+                            .setPositionReport(
+                                    getFollower(request.getStreamIndex()).createPositionReport())
+                            .build(),
+                    context.loop);
         }
         return leaders.handleRequest(request);
     }

@@ -33,6 +33,7 @@ final class LeaderTerm {
     final EventLoop loop;
     final RetryingStore store;
     final SlotReader slots = new SlotReader(this);
+    final RollbackCheck rollbackCheck = new RollbackCheck(this);
     final int streamIndex;
     final long number;
     /** Completes when the term ends. No callback or timer runs afterwards. */

@@ -39,7 +39,7 @@ final class StreamAdmission {
     void recordOwnerPosition(ShardId id, long nextSlot) {
         StreamShard shard = shards.get(id);
         if (shard != null) {
-            shard.ownerNextSlot = Math.max(shard.ownerNextSlot, nextSlot);
+            shard.recordOwnerPosition(nextSlot);
         }
     }
 

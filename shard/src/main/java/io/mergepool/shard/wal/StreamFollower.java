@@ -11,6 +11,7 @@ import io.mergepool.protocol.LogFetch;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.LogSection;
+import io.mergepool.protocol.PositionReport;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.HostContext;
 import java.util.ArrayList;
@@ -87,6 +88,15 @@ final class StreamFollower {
 
     Collection<ShardLog> getShards() {
         return shards;
+    }
+
+    PositionReport createPositionReport() {
+        return PositionReport.newBuilder()
+                .addAllPositions(shards.stream()
+                        .map(shard -> shard.createPosition(false))
+                        .toList())
+                .setCatalogVersion(catalog.getCatalog().getVersion())
+                .build();
     }
 
     long getByteOffset() {

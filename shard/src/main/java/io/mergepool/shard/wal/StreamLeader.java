@@ -1,5 +1,6 @@
 package io.mergepool.shard.wal;
 
+import com.google.common.collect.Comparators;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
@@ -11,7 +12,9 @@ import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StreamRecord;
+import io.mergepool.shard.HostContext;
 import io.mergepool.shard.ledger.DeduplicationIndex;
+import io.mergepool.shard.ownership.NodeMember;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -77,7 +80,7 @@ final class StreamLeader {
     }
 
     /** Completes with the stream's record once this node, or another, has claimed the next term. */
-    CompletableFuture<StreamRecord> claimStream() {
+    CompletableFuture<StreamRecord> claimStream(List<NodeMember> members) {
         Duration wait = LeaderLease.computeSuccessorWait(term.getStream().record());
         long claimNanos = term.loop.getNanoTime();
         CompletableFuture<Void> claim = term.editRecord(record -> record.setTerm(term.number)
@@ -88,7 +91,9 @@ final class StreamLeader {
             CompletableFuture<Void> expiry = new CompletableFuture<>();
             term.scheduleTask(wait, () -> expiry.complete(null));
             lease.recordResponse(claimNanos);
-            recoverStream(expiry);
+            Duration queryTimeout = Comparators.max(wait, term.configuration.getTickInterval());
+            recoverStream(HostContext.combineFutures(
+                    List.of(expiry, term.rollbackCheck.queryMembers(members, queryTimeout))));
             term.clearRefusalWhenWritable();
             handleTick();
         });
@@ -133,6 +138,7 @@ final class StreamLeader {
         term.host.metrics.leaderTerms.increment();
         recoveryError = null;
         Map<ShardId, StreamShard> shards = recovered.shards();
+        term.rollbackCheck.startServing(shards);
         SectionDelivery delivery = new SectionDelivery(term, shards, recovered.endSlot());
         IndexCheckpointer indexCheckpointer = recovered.indexCheckpointer();
         DeduplicationIndex index = indexCheckpointer.getIndex();
@@ -244,6 +250,7 @@ final class StreamLeader {
                                     .setRefusal(CommitMessages.createRefusal(error))
                                     .build()));
         } else if (request.hasCatalogFetch()) {
+            term.rollbackCheck.recordCatalogVersion(request.getCatalogFetch().getStartVersion());
             CatalogDelta delta = serving.catalog()
                     .getCommittedCatalog()
                     .createDelta(request.getCatalogFetch().getStartVersion());

@@ -7,6 +7,7 @@ import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.StreamRecord;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.ownership.LeaseStamper;
+import io.mergepool.shard.ownership.NodeMember;
 import io.mergepool.shard.ownership.SenderFence;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** The streams that this node leads. Thread-safe: it moves each call to the leader loop. */
@@ -25,6 +27,7 @@ final class StreamLeaders {
 
     private final HostContext host;
     private final SenderFence senderFence;
+    private final Supplier<List<NodeMember>> members;
     private final EventLoop loop;
     private final RandomGenerator random;
     /** Receives the index of a stream whose leader has a demand for a shard of this node. */
@@ -35,11 +38,16 @@ final class StreamLeaders {
     private boolean isIsolated;
 
     StreamLeaders(
-            HostContext host, SenderFence senderFence, LeaseStamper leaseStamper, IntConsumer localDemandListener) {
+            HostContext host,
+            Supplier<List<NodeMember>> members,
+            SenderFence senderFence,
+            LeaseStamper leaseStamper,
+            IntConsumer localDemandListener) {
         this.senderFence = senderFence;
         this.leaseStamper = leaseStamper;
         this.localDemandListener = localDemandListener;
         this.host = host;
+        this.members = members;
         this.loop = host.environment.leaderLoop();
         this.random = new SplittableRandom(host.environment.random().nextLong());
         host.metrics.registerGauge("wal.led.streams", leadersByStream::size);
@@ -100,7 +108,7 @@ final class StreamLeaders {
             StreamLeader leader = new StreamLeader(term, () -> localDemandListener.accept(streamIndex));
             leadersByStream.put(streamIndex, leader);
             var _ = term.termination.thenRun(() -> leadersByStream.remove(streamIndex, leader));
-            HostContext.forwardOutcome(leader.claimStream(), result);
+            HostContext.forwardOutcome(leader.claimStream(members.get()), result);
         });
     }
 

@@ -44,6 +44,11 @@ final class StreamShard {
     /** The highest {@code next_slot} that an owner has sent in this term. */
     long ownerNextSlot;
 
+    /** Whether the shard is from an earlier term, and neither an owner nor its manifest has supplied ownerNextSlot. */
+    boolean isPositionUnknown;
+
+    boolean isPositionReadStarted;
+
     /** The node id and address of the last owner that has fetched in this term, or empty. */
     String ownerId = "";
 
@@ -165,6 +170,11 @@ final class StreamShard {
         overcommitRowCount += batch.getRowCount();
         overcommitBytes += batch.getExpandedBytes();
         hasUnloggedCredit = true;
+    }
+
+    void recordOwnerPosition(long nextSlot) {
+        ownerNextSlot = Math.max(ownerNextSlot, nextSlot);
+        isPositionUnknown = false;
     }
 
     /** Records that the manifest, which a later owner than the attached one may have written, covers the slots below {@code nextSlot}. */
