@@ -5,6 +5,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.QuerySelection;
+import io.mergepool.protocol.StatementProgress;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
@@ -32,7 +33,7 @@ final class QueryCommand {
                 .setTenantName(Objects.requireNonNullElse(tenantName, ""))
                 .build();
         format.printRows(
-                List.of("query_id", "tenant", "elapsed_ms", "cpu_ms", "memory_bytes", "nodes", "sql"),
+                List.of("query_id", "tenant", "elapsed_ms", "cpu_ms", "memory_bytes", "nodes", "progress", "sql"),
                 connection
                         .callNodes(AdminServiceGrpc.getSelectQueriesMethod(), selection)
                         .getQueriesList(),
@@ -43,7 +44,15 @@ final class QueryCommand {
                         query.getCpuMillis(),
                         query.getMemoryBytes(),
                         query.getNodeCount(),
+                        query.hasProgress() ? formatProgress(query.getProgress()) : "-",
                         CharMatcher.javaIsoControl().replaceFrom(query.getSql(), ' ')));
+    }
+
+    private static String formatProgress(StatementProgress progress) {
+        return "%s,rows=%d"
+                .formatted(
+                        progress.getIsCommitting() ? "committing" : "evaluation=" + progress.getEvaluationCount(),
+                        progress.getRowCount());
     }
 
     @Command(name = "cancel", description = "Stops a query on all nodes. Its client gets an error.")

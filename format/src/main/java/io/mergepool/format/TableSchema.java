@@ -87,6 +87,11 @@ public record TableSchema(
         return versioning != null && versioning.getColumnIndex() == columnIndex;
     }
 
+    /** Returns whether a tombstone has a value in the column, which holds for the key and the version. */
+    public boolean isTombstoneColumn(int columnIndex) {
+        return keyColumnIndexes().contains(columnIndex) || isVersionColumn(columnIndex);
+    }
+
     private static void checkValid(boolean isValid, String message) {
         if (!isValid) {
             throw new MergepoolException(ErrorCode.INVALID_ARGUMENT, message);

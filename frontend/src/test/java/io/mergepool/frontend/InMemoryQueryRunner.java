@@ -11,6 +11,7 @@ import io.mergepool.protocol.QuerySelection;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.query.QueryOptions;
 import io.mergepool.query.QueryRunner;
+import io.mergepool.query.RunningStatement;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.exchange.QueryLink;
 import io.mergepool.query.execution.QueryCluster;
@@ -86,6 +87,11 @@ final class InMemoryQueryRunner implements QueryRunner, QueryCluster {
     }
 
     @Override
+    public RunningStatement registerStatement(String tenantName, String sql) {
+        return engine.registerStatement(tenantName, sql);
+    }
+
+    @Override
     public TableStatistics getStatistics(TableDefinition table) {
         return new TableStatistics(1000, Map.of());
     }
@@ -108,7 +114,7 @@ final class InMemoryQueryRunner implements QueryRunner, QueryCluster {
 
     @Override
     public CompletableFuture<Long> readCommitPosition(TableDefinition table) {
-        throw new UnsupportedOperationException();
+        return CompletableFuture.completedFuture(0L);
     }
 
     @Override

@@ -12,13 +12,14 @@ import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.protocol.CommitOutcome;
-import io.mergepool.protocol.CommitRecord;
+import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.protocol.TableAlteration;
 import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.TableDefinition;
+import io.mergepool.query.TableRows;
 import io.mergepool.query.TenantAccess;
 import io.mergepool.query.Warehouse;
 import io.mergepool.query.value.Batches;
@@ -308,18 +309,15 @@ final class InMemoryWarehouse implements Warehouse {
                                 && (range.getEnd().isEmpty() || order.compare(key, range.getEnd()) < 0));
     }
 
-    @Override
-    public CompletableFuture<CommitOutcome> commitRows(
-            TableDefinition table, RowBatch rows, RequestId requestId, CommitRecord header) {
-        return rows.rowCount() == 0
-                ? commitHeader(requestId, header)
-                : write(table, rows, requestId).thenApply(_ -> header.getOutcome());
-    }
-
     /** No attempt is late here. */
     @Override
-    public CompletableFuture<CommitOutcome> commitHeader(RequestId requestId, CommitRecord header) {
-        return CompletableFuture.completedFuture(header.getOutcome());
+    public synchronized CompletableFuture<CommitOutcome> commitRecord(
+            List<TableRows> writes, RequestId requestId, CommitRequest header) {
+        return CompletableFuture.allOf(writes.stream()
+                        .filter(write -> write.rows().rowCount() > 0)
+                        .map(write -> write(write.table(), write.rows(), requestId))
+                        .toArray(CompletableFuture[]::new))
+                .thenApply(_ -> header.getRecord().getOutcome());
     }
 
     @Override

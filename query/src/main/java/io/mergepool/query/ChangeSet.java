@@ -20,7 +20,8 @@ public interface ChangeSet extends AutoCloseable {
      * that of an earlier attempt. A call that has logged nothing may be repeated with another header.
      *
      * @param requestId has the request's fingerprint; null if the client sent none
-     * @param header lacks the writes, the tenant, and the part of its identity that {@code requestId} gives
+     * @param header lacks the tenant, and the part of its identity that {@code requestId} gives. Its writes, if any, have
+     *     only the snapshot sequences of shards
      */
     CompletableFuture<CommitOutcome> commitChanges(@Nullable RequestId requestId, CommitRequest header);
 

@@ -1,6 +1,7 @@
 package io.mergepool.query;
 
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The owner and the limits of one query.
@@ -8,5 +9,17 @@ import java.time.Duration;
  * @param sql is only shown to operators
  * @param memoryLimitBytes applies on each node
  * @param timeout excludes the time that the result waits to be read
+ * @param statement the change of which the query is a part, if any
+ * @param reads receives the position and the scans of the query, if they are needed
  */
-public record QueryOptions(String tenantName, String sql, long memoryLimitBytes, Duration timeout) {}
+public record QueryOptions(
+        String tenantName,
+        String sql,
+        long memoryLimitBytes,
+        Duration timeout,
+        @Nullable RunningStatement statement,
+        @Nullable ReadTracker reads) {
+    public QueryOptions(String tenantName, String sql, long memoryLimitBytes, Duration timeout) {
+        this(tenantName, sql, memoryLimitBytes, timeout, null, null);
+    }
+}

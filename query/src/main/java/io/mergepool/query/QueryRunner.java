@@ -14,4 +14,7 @@ public interface QueryRunner {
 
     /** Returns estimates, which may be a few seconds old. */
     TableStatistics getStatistics(TableDefinition table);
+
+    /** Lists a statement among the running queries until the result is closed. */
+    RunningStatement registerStatement(String tenantName, String sql);
 }

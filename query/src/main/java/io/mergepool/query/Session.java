@@ -8,6 +8,8 @@ import io.mergepool.format.batch.RowBatches;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
+import io.mergepool.protocol.CommitOutcome;
+import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.query.plan.PlanNode;
 import java.util.List;
@@ -31,15 +33,28 @@ public record Session(
     /** This much of a message leaves the direct memory at once. */
     private static final long FLOW_CONTROL_WINDOW_BYTES = 1 << 20;
 
-    /** Calls {@link Warehouse#write}, and reserves the encoded rows and their copy in the messages to other nodes. */
-    public CompletableFuture<Void> writeRows(TableDefinition table, RowBatch rows, @Nullable RequestId requestId) {
-        return writeWithMemory(rows, () -> warehouse.write(table, rows, requestId));
+    public ChangeSet createChangeSet() {
+        return new RecordChangeSet(this);
     }
 
-    /** Reserves the copies of {@code rows} until the result of {@code write} completes. */
-    public <T extends @Nullable Object> CompletableFuture<T> writeWithMemory(
-            RowBatch rows, Supplier<CompletableFuture<T>> write) {
-        long sizeBytes = RowBatches.estimateSizeBytes(rows);
+    /** Commits {@code rows} as a blind write. */
+    public CompletableFuture<Void> writeRows(TableDefinition table, RowBatch rows, @Nullable RequestId requestId) {
+        return callWithCopies(RowBatches.estimateSizeBytes(rows), () -> warehouse.write(table, rows, requestId));
+    }
+
+    /** Calls {@link Warehouse#commitRecord} with the memory that it needs. */
+    public CompletableFuture<CommitOutcome> commitRecord(
+            List<TableRows> writes, @Nullable RequestId requestId, CommitRequest header) {
+        return callWithCopies(
+                writes.stream()
+                        .mapToLong(write -> RowBatches.estimateSizeBytes(write.rows()))
+                        .sum(),
+                () -> warehouse.commitRecord(writes, requestId, header));
+    }
+
+    /** Reserves the encoded rows and their copy in the messages to other nodes, until the result of {@code write} completes. */
+    private <T extends @Nullable Object> CompletableFuture<T> callWithCopies(
+            long sizeBytes, Supplier<CompletableFuture<T>> write) {
         List<MemoryReservation> copies =
                 List.of(createReservation(MemoryUse.INGEST), createReservation(MemoryUse.NETWORK));
         try {
@@ -56,6 +71,19 @@ public record Session(
     public BatchIterator executeQuery(PlanNode plan, String sql) {
         return queries.executeQuery(
                 plan, new QueryOptions(tenantName, sql, limits.queryMemoryBytes(), limits.queryTimeout()));
+    }
+
+    /** Runs {@code plan} as a part of {@code statement}, and adds what it reads to {@code reads}. */
+    public BatchIterator executeQuery(PlanNode plan, RunningStatement statement, ReadTracker reads) {
+        return queries.executeQuery(
+                plan,
+                new QueryOptions(
+                        tenantName,
+                        statement.getSql(),
+                        limits.queryMemoryBytes(),
+                        limits.queryTimeout(),
+                        statement,
+                        reads));
     }
 
     public void checkNotCancelled() {

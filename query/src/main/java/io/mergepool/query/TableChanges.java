@@ -4,10 +4,12 @@ import com.google.protobuf.ByteString;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.CommitOutcome;
-import io.mergepool.protocol.CommitRecord;
+import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
+import io.mergepool.protocol.RequestIdentity;
 import io.mergepool.protocol.TableAlteration;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -65,19 +67,19 @@ public interface TableChanges {
     /** Deletes the rows in {@code range}, atomically per shard and without reading them. */
     CompletableFuture<Void> dropPartitions(TableDefinition table, PartitionRange range, @Nullable RequestId requestId);
 
-    /** Applies validated {@code rows} atomically per shard. Completes when all are durable and visible. */
-    CompletableFuture<Void> write(TableDefinition table, RowBatch rows, @Nullable RequestId requestId);
+    /** Commits validated {@code rows} as a blind write. Completes when all are durable and visible. */
+    default CompletableFuture<Void> write(TableDefinition table, RowBatch rows, @Nullable RequestId requestId) {
+        CommitRequest.Builder header = CommitRequest.newBuilder();
+        header.getRecordBuilder()
+                .setRequest(RequestIdentity.newBuilder().setTableId(table.tableId()))
+                .setOutcome(CommitOutcome.newBuilder().setRowCount(rows.rowCount()));
+        return commitRecord(List.of(new TableRows(table, rows)), requestId, header.build())
+                .thenRun(() -> {});
+    }
 
-    /**
-     * Like {@link #write}, for a whole request of a client. Returns the outcome of {@code header}, or else that of an earlier attempt.
-     *
-     * @param header lacks the tenant, and the part of its request that {@code requestId} gives
-     */
-    CompletableFuture<CommitOutcome> commitRows(
-            TableDefinition table, RowBatch rows, RequestId requestId, CommitRecord header);
-
-    /** Like {@link #commitRows}, without a table. */
-    CompletableFuture<CommitOutcome> commitHeader(RequestId requestId, CommitRecord header);
+    /** Sends {@code writes}, which are of distinct tables, in one record. The contract is that of {@link ChangeSet#commitChanges}. */
+    CompletableFuture<CommitOutcome> commitRecord(
+            List<TableRows> writes, @Nullable RequestId requestId, CommitRequest header);
 
     /** Returns whether an INSERT of constants may have an unexpired statement record from before format version 4. */
     boolean mayHaveLegacyStatements();

@@ -12,7 +12,7 @@ import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.protocol.CommitOutcome;
-import io.mergepool.protocol.CommitRecord;
+import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.MutationMessage;
 import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
@@ -20,6 +20,7 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.TableAlteration;
 import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.TableDefinition;
+import io.mergepool.query.TableRows;
 import io.mergepool.query.TenantAccess;
 import io.mergepool.query.Warehouse;
 import io.mergepool.shard.ShardHost;
@@ -291,13 +292,8 @@ record SimulatedWarehouse(SimulatedCluster cluster, Coroutine coroutine, Supplie
     }
 
     @Override
-    public CompletableFuture<CommitOutcome> commitRows(
-            TableDefinition table, RowBatch rows, RequestId requestId, CommitRecord header) {
-        throw createUnsupportedError();
-    }
-
-    @Override
-    public CompletableFuture<CommitOutcome> commitHeader(RequestId requestId, CommitRecord header) {
+    public CompletableFuture<CommitOutcome> commitRecord(
+            List<TableRows> writes, @Nullable RequestId requestId, CommitRequest header) {
         throw createUnsupportedError();
     }
 

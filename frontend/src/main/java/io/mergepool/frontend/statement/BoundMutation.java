@@ -115,7 +115,9 @@ public final class BoundMutation implements RowMutation {
 
         ScanRequest.Builder request = rangeChangeIndexes.isEmpty()
                 ? ScanRequest.newBuilder().addAllKeys(listKeys())
-                : ScanPlan.create(schema, uniteConditions()).request().toBuilder();
+                : ScanPlan.create(schema, entries.size() == 1 ? getChange(0).condition() : createCandidateCondition())
+                        .request()
+                        .toBuilder();
         IntStream.range(0, types.size()).forEach(request::addColumnIndexes);
         this.scanRequest = request.build();
         this.singleCondition = hasSingleCondition()
@@ -179,11 +181,8 @@ public final class BoundMutation implements RowMutation {
                 changeIndex, index -> MutationCodec.decodePrecondition(entries.get(index)));
     }
 
-    /** Returns a condition that holds for every row that a change can match. */
-    private Expression uniteConditions() {
-        if (entries.size() == 1) {
-            return getChange(0).condition();
-        }
+    /** Returns a filter that holds for every row that a change can match. */
+    Expression createCandidateCondition() {
         return Calls.createConnective(
                 ScalarFunction.OR,
                 Stream.concat(

@@ -8,6 +8,7 @@ import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
+import io.mergepool.query.BatchBuffer;
 import io.mergepool.query.Session;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.TableDefinition;

@@ -230,21 +230,28 @@ public final class StatementCache {
             String sql,
             List<@Nullable Object[]> parameterRows,
             @Nullable RequestId requestId) {
-        Function<Instant, PlannedUpdate> planner = time ->
-                new UpdateEvaluator(session, sql).toPlannedUpdate(planStatement(session, sql, parameterRows, time));
-        OptionalLong rowCount = requestId == null
-                ? OptionalLong.empty()
-                : parseStatement(session, sql)
-                        .findConstantInsert()
-                        .map(insert -> new ConstantInsert(
-                                        caller.createWriteAttempt(session, requestId, insert.tableName()),
-                                        services.store(),
-                                        planner)
-                                .tryCommitInsert())
-                        .orElseGet(OptionalLong::empty);
-        return rowCount.orElseGet(() -> new UpdateExecution(
-                        session, services, requestId, caller.findAttemptNumber(), caller::readCancellations, planner)
-                .executeUpdate());
+        Function<Instant, StatementPlan> planner = time -> planStatement(session, sql, parameterRows, time);
+        Supplier<UpdateExecution> recordExecution = () -> new UpdateExecution(
+                session,
+                services,
+                requestId,
+                caller.findAttemptNumber(),
+                caller::readCancellations,
+                planner.andThen(new UpdateEvaluator(session, sql)::toPlannedUpdate));
+        Optional<String> tableName = parseStatement(session, sql).findDmlTableName();
+        OptionalLong rowCount = OptionalLong.empty();
+        if (tableName.isPresent() && requestId != null && session.warehouse().mayHaveLegacyStatements()) {
+            rowCount = recordExecution.get().resumeUpdate();
+        }
+        if (tableName.isPresent() && rowCount.isEmpty()) {
+            rowCount = new DmlExecution(
+                            session,
+                            sql,
+                            requestId == null ? null : caller.createWriteAttempt(session, requestId, tableName.get()),
+                            () -> planner.apply(services.store().readCurrentTime()))
+                    .tryCommitStatement();
+        }
+        return rowCount.orElseGet(() -> recordExecution.get().executeUpdate());
     }
 
     /** Rebuilds on a shard's owner the mutation that {@link UpdateEvaluator} encoded. */

@@ -31,6 +31,8 @@ public record UpdateEvaluator(Session session, String sql) {
                         insert.isConstant(),
                         insert.readsTables(),
                         () -> new InsertedRows(insert.sources().iterator()));
+            case StatementPlan.QueryMutation mutation ->
+                toPlannedUpdate(mutation.shardPlan().get());
             case StatementPlan.Mutation mutation ->
                 new PlannedUpdate.Mutation(
                         mutation.table(),

@@ -82,7 +82,19 @@ public final class UpdateExecution {
 
     /** Blocks until the changes are durable, and returns the number of changed rows. */
     public long executeUpdate() {
-        StatementRecord record = decideStatement();
+        return completeUpdate(decideStatement());
+    }
+
+    /** Like {@link #executeUpdate}, but the result is empty unless an earlier attempt has committed a record. */
+    public OptionalLong resumeUpdate() {
+        StatementRecord record = decision.findCommitted();
+        return record == null
+                ? OptionalLong.empty()
+                : OptionalLong.of(completeUpdate(decision.checkNotAborted(record)));
+    }
+
+    private long completeUpdate(StatementRecord committedRecord) {
+        StatementRecord record = committedRecord;
         // An earlier release may have committed the record without storing its batch number.
         writeBatchNumber(record);
         while (!record.hasCompletedRowCount() && !record.hasFailure()) {

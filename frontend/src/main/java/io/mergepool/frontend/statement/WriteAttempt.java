@@ -7,10 +7,14 @@ import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRecord;
+import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.FailedAttempts;
 import io.mergepool.protocol.RequestId;
+import io.mergepool.query.ChangeSet;
 import io.mergepool.query.Session;
 import io.mergepool.query.TableDefinition;
+import io.mergepool.query.TableRows;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -18,7 +22,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * One attempt of a blind write with a client's request id. Each attempt ends in the log, with its rows or with its final error,
+ * One attempt of an ingest or statement with a client's request id. Each attempt ends in the log, with its rows or with its final error,
  * so the leader can stop the attempts that such an error has ended; see docs/protocol.md.
  *
  * @param requestId has the fingerprint of a statement, and none for an ingest
@@ -43,21 +47,26 @@ public record WriteAttempt(
     CompletableFuture<Void> commitIngest(TableDefinition table, RowBatch rows, RequestId contentId) {
         CommitRecord.Builder header = createHeader();
         header.getRequestBuilder().setTableId(table.tableId());
-        return commitRows(table, rows, contentId, header).thenRun(() -> {});
-    }
-
-    /** Returns the outcome of the first attempt that was committed. */
-    CompletableFuture<CommitOutcome> commitStatement(TableDefinition table, RowBatch rows) {
-        return commitRows(table, rows, requestId, createHeader().setTableId(table.tableId()));
-    }
-
-    private CompletableFuture<CommitOutcome> commitRows(
-            TableDefinition table, RowBatch rows, RequestId contentId, CommitRecord.Builder header) {
         header.getOutcomeBuilder().setRowCount(rows.rowCount());
         return commitUnlessEnded(
-                header,
-                record -> session.writeWithMemory(
-                        rows, () -> session.warehouse().commitRows(table, rows, contentId, record)));
+                        header,
+                        record -> session.commitRecord(
+                                List.of(new TableRows(table, rows)),
+                                contentId,
+                                CommitRequest.newBuilder().setRecord(record).build()))
+                .thenRun(() -> {});
+    }
+
+    /**
+     * Returns the outcome of the first attempt that was committed.
+     *
+     * @param request has this attempt's outcome and read set
+     */
+    CompletableFuture<CommitOutcome> commitStatement(long tableId, ChangeSet changes, CommitRequest request) {
+        return commitUnlessEnded(
+                createHeader().mergeFrom(request.getRecord()).setTableId(tableId),
+                record -> changes.commitChanges(
+                        requestId, request.toBuilder().setRecord(record).build()));
     }
 
     private CompletableFuture<CommitOutcome> commitUnlessEnded(
@@ -91,19 +100,27 @@ public record WriteAttempt(
         CommitRecord.Builder header = createFailureHeader();
         // No table has this id.
         header.getRequestBuilder().setTableId(0);
-        return session.warehouse().commitHeader(requestId, header.build()).thenRun(() -> {});
+        return commitHeader(header).thenRun(() -> {});
     }
 
     /** Returns the failures, or the outcome of an attempt that was committed. */
     CompletableFuture<CommitOutcome> commitStatementFailure() {
-        return session.warehouse().commitHeader(requestId, createFailureHeader().build());
+        return commitHeader(createFailureHeader());
     }
 
     /** Leaves the statement to its StatementRecord, unless an attempt was committed. */
     CompletableFuture<CommitOutcome> commitUseOfStatementRecord() {
         return commitUnlessEnded(
                 createHeader().setOutcome(CommitOutcome.newBuilder().setUsesStatementRecord(true)),
-                record -> session.warehouse().commitHeader(requestId, record));
+                record -> commitHeader(record.toBuilder()));
+    }
+
+    private CompletableFuture<CommitOutcome> commitHeader(CommitRecord.Builder header) {
+        return session.warehouse()
+                .commitRecord(
+                        List.of(),
+                        requestId,
+                        CommitRequest.newBuilder().setRecord(header).build());
     }
 
     private CommitRecord.Builder createFailureHeader() {

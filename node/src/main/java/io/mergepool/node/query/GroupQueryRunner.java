@@ -12,6 +12,7 @@ import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.query.QueryOptions;
 import io.mergepool.query.QueryRunner;
+import io.mergepool.query.RunningStatement;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.execution.QueryEngine;
 import io.mergepool.query.plan.PlanNode;
@@ -58,6 +59,11 @@ public final class GroupQueryRunner implements QueryRunner {
     @Override
     public BatchIterator executeQuery(PlanNode plan, QueryOptions options) {
         return runOnOwners(options.timeout(), usedTime -> engine.executeQuery(plan, options, usedTime));
+    }
+
+    @Override
+    public RunningStatement registerStatement(String tenantName, String sql) {
+        return engine.registerStatement(tenantName, sql);
     }
 
     @Override

@@ -5,11 +5,14 @@ import io.grpc.Context;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.format.key.KeyCodec;
+import io.mergepool.frontend.statement.ProducerPool;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogSnapshot;
+import io.mergepool.node.catalog.TenantCredential;
 import io.mergepool.protocol.CatalogTenant;
 import io.mergepool.protocol.CommitOutcome;
-import io.mergepool.protocol.CommitRecord;
 import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.IndexQuery;
 import io.mergepool.protocol.RequestId;
@@ -19,17 +22,19 @@ import io.mergepool.protocol.ShardOperation;
 import io.mergepool.protocol.TableWrite;
 import io.mergepool.query.StaleNameException;
 import io.mergepool.query.TableDefinition;
+import io.mergepool.query.TableRows;
 import io.mergepool.shard.ShardHost;
 import io.mergepool.shard.ledger.CommitRecords;
 import io.mergepool.shard.wal.CommitMessages;
 import io.mergepool.shard.wal.CommitSender;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Sends each batch as one commit record to the leader of its tenant's home stream. Thread-safe. */
@@ -42,6 +47,7 @@ public final class BatchRouter {
     /** For each tenant. The transport holds several copies of a batch in flight, without reserving them. */
     private static final int MAX_RUNNING_LARGE_BATCH_BYTES = 48 << 20;
 
+    private final ProducerPool producers = new ProducerPool();
     private final Catalog catalog;
     private final ShardHost host;
     private final ShardRouter ownerRouter;
@@ -54,19 +60,6 @@ public final class BatchRouter {
         this.catalog = catalog;
         this.host = host;
         this.ownerRouter = ownerRouter;
-    }
-
-    CompletableFuture<Void> writeBatch(
-            TableDefinition table, SortedMap<Integer, byte[]> rowsByShard, RequestId requestId, boolean isClientId) {
-        TableWrite write = createTableWrite(table, rowsByShard);
-        long rowCount = 0;
-        for (ShardBatch batch : write.getBatchesList()) {
-            rowCount += batch.getRowCount();
-        }
-
-        CommitRecord record =
-                CommitRecords.createIngestRecord(getTenant(table.tenantName()), table.tableId(), requestId, rowCount);
-        return commitRecord(table, record, write, isClientId).thenRun(() -> {});
     }
 
     private CatalogTenant getTenant(String tenantName) {
@@ -86,15 +79,6 @@ public final class BatchRouter {
                         .build());
     }
 
-    /** Completes when {@code record}, which has no rows, is durable. */
-    CompletableFuture<CommitOutcome> commitHeader(CommitRecord record) {
-        Context callContext = Context.current();
-        return host.commitRecord(
-                getTenant(record.getTenantName()).getHomeStreamIndex(),
-                CommitRequest.newBuilder().setRecord(record).build(),
-                _ -> checkCall(callContext));
-    }
-
     private void checkCall(Context callContext) {
         if (callContext.isCancelled()) {
             throw new MergepoolException(ErrorCode.UNAVAILABLE, "The client cancelled the request");
@@ -102,43 +86,79 @@ public final class BatchRouter {
         catalog.checkStoreAccess();
     }
 
-    static TableWrite createTableWrite(TableDefinition table, SortedMap<Integer, byte[]> rowsByShard) {
+    private TableWrite encodeWrite(TableRows tableRows, CommitRequest header) {
+        TableDefinition table = tableRows.table();
         TableWrite.Builder write = TableWrite.newBuilder()
                 .setTableId(table.tableId())
                 .setTableName(table.name())
                 .addAllColumnNames(table.listColumnNames());
-        write.addAllBatches(CommitMessages.createBatches(table.schema(), rowsByShard));
+        if (tableRows.rows().rowCount() > 0) {
+            Map<Integer, ShardBatch> headersByShardIndex = header.getWritesList().stream()
+                    .filter(other -> other.getTableId() == table.tableId())
+                    .flatMap(other -> other.getBatchesList().stream())
+                    .collect(Collectors.toMap(ShardBatch::getShardIndex, batch -> batch));
+            KeyCodec keyCodec = catalog.getSnapshot().getActiveTable(table).keyCodec();
+            for (ShardBatch batch : CommitMessages.createBatches(
+                    table.schema(), BatchCodec.encodeByShard(tableRows.rows(), keyCodec, table.shardCount()))) {
+                ShardBatch batchHeader = headersByShardIndex.get(batch.getShardIndex());
+                write.addBatches(
+                        batchHeader == null
+                                ? batch
+                                : batch.toBuilder().mergeFrom(batchHeader).build());
+            }
+        }
         return write.build();
     }
 
-    /** Completes when all of {@code write} is durable. After any error but UNAVAILABLE, this call has stored none of it. */
+    /** Completes when the record is durable. After any error but UNAVAILABLE, this call has stored none of it. */
     CompletableFuture<CommitOutcome> commitRecord(
-            TableDefinition table, CommitRecord record, TableWrite write, boolean isClientId) {
+            TenantCredential caller,
+            List<TableRows> writes,
+            @Nullable RequestId clientRequestId,
+            CommitRequest header) {
         Optional<String> storeRefusal = catalog.findStoreRefusal();
-        if (storeRefusal.isPresent()) {
+        if (storeRefusal.isPresent() && !writes.isEmpty()) {
             return CompletableFuture.failedFuture(new MergepoolException(ErrorCode.UNAVAILABLE, storeRefusal.get()));
         }
-        CommitRequest request =
-                CommitRequest.newBuilder().setRecord(record).addWrites(write).build();
-        Supplier<CompletableFuture<CommitOutcome>> commit = () -> host.commitRecord(
-                        catalog.getSnapshot().getHomeStream(table.tenantName()),
-                        request,
-                        new TableRetryCheck(table, isClientId ? null : new ClientDeadlines(write.getSerializedSize())))
-                .exceptionally(error -> {
-                    throw convertError(table, GrpcErrors.toMergepoolException(error));
-                });
-        int sizeBytes = 0;
-        for (ShardBatch batch : write.getBatchesList()) {
-            sizeBytes += batch.getRows().size();
-        }
-        return sizeBytes > MAX_SMALL_BATCH_BYTES
-                ? byteWindows.runRequest(table.tenantName(), sizeBytes, commit)
-                : shardBatchWindows.runRequest(table.tenantName(), write.getBatchesCount(), commit);
+        CommitRequest.Builder request = header.toBuilder().clearWrites();
+        writes.forEach(write -> request.addWrites(encodeWrite(write, header)));
+        RequestId requestId = clientRequestId == null ? producers.acquireRequestId() : clientRequestId;
+        request.getRecordBuilder()
+                .setTenantName(caller.tenantName())
+                .setTenantId(caller.tenantId())
+                .mergeRequest(CommitRecords.createIdentity(requestId).build());
+        CompletableFuture<CommitOutcome> outcome =
+                sendRequest(writes.stream().map(TableRows::table).toList(), request.build(), clientRequestId != null);
+        return clientRequestId == null
+                ? outcome.whenComplete((_, _) -> producers.releaseRequestId(requestId))
+                : outcome;
     }
 
-    /** Throws NOT_FOUND if {@code table} is dropped, because the outcome then no longer matters. */
-    private MergepoolException convertError(TableDefinition table, MergepoolException error) {
-        var _ = catalog.getSnapshot().getActiveTable(table);
+    private CompletableFuture<CommitOutcome> sendRequest(
+            List<TableDefinition> tables, CommitRequest request, boolean isClientId) {
+        String tenantName = request.getRecord().getTenantName();
+        int sizeBytes = request.getSerializedSize();
+        Supplier<CompletableFuture<CommitOutcome>> commit = () -> host.commitRecord(
+                        getTenant(tenantName).getHomeStreamIndex(),
+                        request,
+                        new TableRetryCheck(tables, isClientId ? null : new ClientDeadlines(sizeBytes)))
+                .exceptionally(error -> {
+                    throw convertError(tables, GrpcErrors.toMergepoolException(error));
+                });
+        int batchCount = request.getWritesList().stream()
+                .mapToInt(TableWrite::getBatchesCount)
+                .sum();
+        if (batchCount == 0) {
+            return commit.get();
+        }
+        return sizeBytes > MAX_SMALL_BATCH_BYTES
+                ? byteWindows.runRequest(tenantName, sizeBytes, commit)
+                : shardBatchWindows.runRequest(tenantName, batchCount, commit);
+    }
+
+    /** Throws NOT_FOUND if one of {@code tables} is dropped, because the outcome then no longer matters. */
+    private MergepoolException convertError(List<TableDefinition> tables, MergepoolException error) {
+        tables.forEach(catalog.getSnapshot()::getActiveTable);
         return error.getCode() == ErrorCode.NOT_FOUND
                 ? StaleNameException.createError(String.valueOf(error.getMessage()))
                 : error;
@@ -146,14 +166,14 @@ public final class BatchRouter {
 
     /** Ends the attempts of one write once they cannot succeed, or its client has gone. */
     private final class TableRetryCheck implements CommitSender.RetryCheck {
-        private final TableDefinition table;
+        private final List<TableDefinition> tables;
         private final @Nullable ClientDeadlines deadlines;
         private final Context callContext = Context.current();
         /** Only a shard's owner knows that it cannot open the shard because of a damaged file. */
         private @Nullable CompletableFuture<?> ownerCheck;
 
-        TableRetryCheck(TableDefinition table, @Nullable ClientDeadlines deadlines) {
-            this.table = table;
+        TableRetryCheck(List<TableDefinition> tables, @Nullable ClientDeadlines deadlines) {
+            this.tables = tables;
             this.deadlines = deadlines;
         }
 
@@ -166,7 +186,7 @@ public final class BatchRouter {
         public void checkRetry(Optional<ShardId> unavailableShard) {
             checkCall(callContext);
             CatalogSnapshot snapshot = catalog.getSnapshot();
-            var _ = snapshot.getActiveTable(table);
+            tables.forEach(snapshot::getActiveTable);
             if (snapshot.getBrokenLinks().isIsolated(host.getNodeId())) {
                 throw new MergepoolException(
                         ErrorCode.UNAVAILABLE, "This node's link to the log's leader is broken; use another node");
@@ -181,7 +201,11 @@ public final class BatchRouter {
                         .setShardIndex(unavailableShard.get().getShardIndex())
                         .setCheck(ByteString.EMPTY)
                         .build();
-                callContext.run(() -> ownerCheck = ownerRouter.executeOperations(table, List.of(check), null));
+                tables.stream()
+                        .filter(table ->
+                                table.tableId() == unavailableShard.get().getTableId())
+                        .forEach(table -> callContext.run(
+                                () -> ownerCheck = ownerRouter.executeOperations(table, List.of(check), null)));
             }
         }
     }

@@ -7,8 +7,6 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.format.Column;
 import io.mergepool.format.TableSchema;
-import io.mergepool.format.batch.BatchCodec;
-import io.mergepool.format.batch.RowBatch;
 import io.mergepool.frontend.statement.ProducerPool;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogSnapshot;
@@ -20,7 +18,7 @@ import io.mergepool.node.catalog.TenantCredential;
 import io.mergepool.node.catalog.Tenants;
 import io.mergepool.node.rpc.ShardErrors;
 import io.mergepool.protocol.CommitOutcome;
-import io.mergepool.protocol.CommitRecord;
+import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.IndexQuery;
 import io.mergepool.protocol.PartitionRange;
@@ -31,12 +29,12 @@ import io.mergepool.protocol.TableAlteration;
 import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.StaleNameException;
 import io.mergepool.query.TableDefinition;
+import io.mergepool.query.TableRows;
 import io.mergepool.query.TenantAccess;
 import io.mergepool.query.Warehouse;
 import io.mergepool.shard.ledger.CommitRecords;
 import io.mergepool.shard.ledger.LedgerStates;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -44,7 +42,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -226,50 +223,16 @@ public final class GroupWarehouse implements Warehouse {
     }
 
     @Override
-    public CompletableFuture<Void> write(TableDefinition table, RowBatch rows, @Nullable RequestId clientRequestId) {
-        return changeRows(table, clientRequestId, () -> {
-            SortedMap<Integer, byte[]> rowsByShard = encodeRows(table, rows);
-            if (clientRequestId != null) {
-                return batchRouter.writeBatch(table, rowsByShard, clientRequestId, true);
-            }
-            RequestId requestId = producers.acquireRequestId();
-            return batchRouter
-                    .writeBatch(table, rowsByShard, requestId, false)
-                    .whenComplete((_, _) -> producers.releaseRequestId(requestId));
-        });
-    }
-
-    private SortedMap<Integer, byte[]> encodeRows(TableDefinition table, RowBatch rows) {
-        return BatchCodec.encodeByShard(
-                rows, catalog.getSnapshot().getActiveTable(table).keyCodec(), table.shardCount());
-    }
-
-    @Override
-    public CompletableFuture<CommitOutcome> commitRows(
-            TableDefinition table, RowBatch rows, RequestId requestId, CommitRecord header) {
-        return changeRows(
-                table,
-                null,
-                () -> batchRouter.commitRecord(
-                        table,
-                        completeHeader(requestId, header),
-                        BatchRouter.createTableWrite(
-                                table, rows.rowCount() == 0 ? Collections.emptySortedMap() : encodeRows(table, rows)),
-                        true));
-    }
-
-    @Override
-    public CompletableFuture<CommitOutcome> commitHeader(RequestId requestId, CommitRecord header) {
+    public CompletableFuture<CommitOutcome> commitRecord(
+            List<TableRows> writes, @Nullable RequestId requestId, CommitRequest header) {
         caller.checkToken(catalog.getSnapshot());
-        return batchRouter.commitHeader(completeHeader(requestId, header));
-    }
-
-    private CommitRecord completeHeader(RequestId requestId, CommitRecord header) {
-        return header.toBuilder()
-                .setTenantName(caller.tenantName())
-                .setTenantId(caller.tenantId())
-                .mergeRequest(CommitRecords.createIdentity(requestId).build())
-                .build();
+        Supplier<CompletableFuture<CommitOutcome>> commit =
+                () -> batchRouter.commitRecord(caller, writes, requestId, header);
+        for (TableRows write : writes) {
+            Supplier<CompletableFuture<CommitOutcome>> innerCommit = commit;
+            commit = () -> changeRows(write.table(), null, innerCommit);
+        }
+        return commit.get();
     }
 
     @Override

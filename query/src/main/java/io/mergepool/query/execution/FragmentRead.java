@@ -8,6 +8,7 @@ import io.mergepool.query.exchange.Exchanges;
 import io.mergepool.query.task.TaskGroup;
 import io.mergepool.storage.ShardRead;
 import io.mergepool.storage.ShardSnapshot;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,8 @@ final class FragmentRead {
 
     private final ListMultimap<Long, ShardSnapshot> snapshotsByTableId = ArrayListMultimap.create(1, 1);
     private boolean negotiatesPosition;
+    private long position;
+    private long[] sequences = new long[0];
     private CompletableFuture<Long> heldPosition = CompletableFuture.completedFuture(0L);
     private CompletableFuture<List<ShardSnapshot>> acquisition = CompletableFuture.completedFuture(List.of());
 
@@ -37,6 +40,7 @@ final class FragmentRead {
      */
     CompletableFuture<?> startRead(PlanFragmentOrBuilder sentFragment) {
         negotiatesPosition = sentFragment.getNegotiatesPosition();
+        position = sentFragment.getCommitPosition();
         if (read != null && negotiatesPosition) {
             heldPosition = read.holdPosition();
             return heldPosition;
@@ -52,7 +56,7 @@ final class FragmentRead {
     /** Call it from inside {@code tasks}. If the position is negotiated, it blocks until every node has proposed one. */
     void awaitSnapshots(TaskGroup tasks, Exchanges exchanges) {
         if (negotiatesPosition) {
-            long position = exchanges.combineValues(new long[] {heldPosition.join()}, List.of(Math::max))[0];
+            position = exchanges.combineValues(new long[] {heldPosition.join()}, List.of(Math::max))[0];
             if (read != null) {
                 acquisition = read.acquireSnapshots(position);
                 tasks.awaitFuture(acquisition);
@@ -66,10 +70,28 @@ final class FragmentRead {
         if (message.hasCatalogVersion()) {
             cluster.checkNamesUnchanged(message.getShardsList(), message.getCatalogVersion());
         }
+        if (message.getSequenceCount() > 0) {
+            long[] localSequences = new long[message.getSequenceCount()];
+            for (int index = 0; index < snapshots.size(); index++) {
+                localSequences[message.getFirstSequenceIndex() + index] =
+                        snapshots.get(index).getLastSequence();
+            }
+            sequences = exchanges.combineValues(localSequences, Collections.nCopies(localSequences.length, Long::sum));
+        }
         if (negotiatesPosition) {
             // A node's first message was its proposal, so only a second one shows that it has its snapshots.
             exchanges.combineValues(new long[1], List.of(Math::max));
         }
+    }
+
+    /** Returns the position that was sent or negotiated. Call it after {@link #awaitSnapshots}. */
+    long getPosition() {
+        return position;
+    }
+
+    /** Returns the last sequences of the shards of all nodes, if the fragment asks for them. */
+    long[] getSequences() {
+        return sequences;
     }
 
     List<ShardSnapshot> getSnapshots(long tableId) {

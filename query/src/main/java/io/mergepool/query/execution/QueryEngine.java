@@ -16,8 +16,11 @@ import io.mergepool.protocol.QueryList;
 import io.mergepool.protocol.QueryMessage;
 import io.mergepool.protocol.QueryNode;
 import io.mergepool.protocol.QuerySelection;
+import io.mergepool.protocol.QueryStatus;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.query.QueryOptions;
+import io.mergepool.query.ReadTracker;
+import io.mergepool.query.RunningStatement;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.aggregation.SummaryCache;
 import io.mergepool.query.exchange.Mailboxes;
@@ -35,16 +38,19 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -85,6 +91,7 @@ public final class QueryEngine implements AutoCloseable {
     private final QueryCaches caches;
     private final QueryMetrics metrics;
     private final Map<Long, Registration> registrationsByQueryId = new ConcurrentHashMap<>();
+    private final Set<RunningStatement> statements = ConcurrentHashMap.newKeySet();
     private final PeerLinkTracker peerLinks = new PeerLinkTracker();
 
     /** @param planExecutors by tenant name; gives each fragment from another node a thread that may block */
@@ -175,10 +182,14 @@ public final class QueryEngine implements AutoCloseable {
                 memory.createReservation(options.tenantName(), MemoryUse.STATEMENT, options.memoryLimitBytes());
         ScanPlans scanPlans = new ScanPlans(reservation);
         PlanCost cost = PlanCost.measurePlan(plan);
+        Optional<PlanNode> sequenceScan = Optional.ofNullable(options.reads())
+                .flatMap(ReadTracker::findSequenceTable)
+                .map(table -> new PlanNode.Scan(table, List.of(), Expression.TRUE));
         SequencedMap<QueryNode, List<ShardId>> shardsByNode;
         try {
             reservation.reserveBytes(cost.estimateHeapBytes());
-            shardsByNode = scanPlans.assignShards(plan, cluster);
+            shardsByNode = scanPlans.assignShards(
+                    sequenceScan.map(scan -> List.of(plan, scan)).orElseGet(() -> List.of(plan)), cluster);
             if (!message.getReadsStatistics()) {
                 message.setCatalogVersion(cluster.checkNames(scanPlans.getScans()));
             }
@@ -200,6 +211,13 @@ public final class QueryEngine implements AutoCloseable {
                 .setMemoryLimitBytes(options.memoryLimitBytes());
         if (nodes.size() > 1 && ScanPlans.hasJoin(plan)) {
             message.putAllOwnersByTableId(scanPlans.listShardOwners(shards));
+        }
+        if (sequenceScan.isPresent()) {
+            message.setSequenceCount(shards.stream().mapToInt(List::size).sum());
+        }
+        RunningStatement statement = options.statement();
+        if (statement != null) {
+            message.setStatementId(statement.getStatementId());
         }
         Fragment fragment = registerFragment(
                 ThreadLocalRandom.current().nextLong(),
@@ -223,11 +241,17 @@ public final class QueryEngine implements AutoCloseable {
             metrics.recordQuery(options.tenantName(), System.nanoTime() - startNanos, error);
         });
         Supplier<BatchIterator> start = () -> {
+            if (statement != null) {
+                statement.checkNotCancelled();
+            }
             if (nodes.size() > 1) {
                 message.setPlan(PlanEncoder.encodePlan(plan));
             }
             int ownerCount = nodes.size() - (shards.getFirst().isEmpty() ? 1 : 0);
-            if (ownerCount > 1 && !readsStatistics && !message.getNegotiatesPosition()) {
+            ReadTracker reads = ownerCount == 0 ? null : options.reads();
+            if (reads != null && reads.hasReads() && !message.getNegotiatesPosition()) {
+                message.setCommitPosition(reads.getPosition());
+            } else if ((ownerCount > 1 || reads != null) && !readsStatistics && !message.getNegotiatesPosition()) {
                 choosePosition(message, scanPlans.getScans().iterator().next().table(), tasks);
             }
             try {
@@ -236,6 +260,8 @@ public final class QueryEngine implements AutoCloseable {
                             index,
                             QueryMessage.newBuilder()
                                     .setFragment(message.setNodeIndex(index)
+                                            .setFirstSequenceIndex(message.getFirstSequenceIndex()
+                                                    + shards.get(index - 1).size())
                                             .clearShards()
                                             .addAllShards(shards.get(index))));
                 }
@@ -246,7 +272,17 @@ public final class QueryEngine implements AutoCloseable {
                 }
             }
             tasks.awaitFuture(fragment.read.startRead(message));
-            return new ResultBatches(fragment, fragment.exchanges.openResult(fragment.runPlan(plan)));
+            BatchIterator result = new ResultBatches(fragment, fragment.exchanges.openResult(fragment.runPlan(plan)));
+            if (reads != null) {
+                for (PlanNode.Scan scan : ScanPlans.listScans(plan)) {
+                    reads.addScan(scan.table(), scanPlans.getPlan(scan));
+                }
+                if (sequenceScan.isPresent()) {
+                    reads.setSequences(shards.stream().flatMap(List::stream).toList(), fragment.read.getSequences());
+                }
+                reads.addPosition(fragment.read.getPosition());
+            }
+            return result;
         };
         return tasks.callInside(() -> message.getReadsStatistics() || !(isBulk || cost.isCostly())
                 ? start.get()
@@ -392,34 +428,59 @@ public final class QueryEngine implements AutoCloseable {
                 .forEach(fragment -> fragment.tasks.failGroup(error));
     }
 
-    /** Returns this node's part of the selected queries, and cancels them if asked. Only a coordinator has the SQL text. */
+    /** Lists a statement among the running queries until the result is closed. */
+    public RunningStatement registerStatement(String tenantName, String sql) {
+        RunningStatement statement = new RunningStatement(tenantName, sql, statements::remove);
+        statements.add(statement);
+        return statement;
+    }
+
+    /**
+     * Returns this node's parts of the selected queries and statements, and cancels them if asked. Only a coordinator has the
+     * SQL text.
+     */
     public QueryList selectQueries(QuerySelection selection) {
         QueryList.Builder queries = QueryList.newBuilder();
         registrationsByQueryId.forEach((queryId, registration) -> {
-            String tenantName = registration.fragment.message.getTenantName();
+            PlanFragment message = registration.fragment.message;
             TaskGroup tasks = registration.fragment.tasks;
-            if ((selection.hasQueryId() && selection.getQueryId() != queryId)
-                    || !(selection.getTenantName().isEmpty()
-                            || selection.getTenantName().equals(tenantName))) {
-                return;
-            }
-            queries.addQueriesBuilder()
-                    .setQueryId(queryId)
-                    .setTenantName(tenantName)
-                    .setSql(
-                            registration.options == null
-                                    ? ""
-                                    : Ascii.truncate(registration.options.sql(), MAX_LISTED_SQL_LENGTH, "..."))
+            QueryStatus.Builder status = QueryStatus.newBuilder()
+                    .setQueryId(message.hasStatementId() ? message.getStatementId() : queryId)
+                    .setTenantName(message.getTenantName())
+                    .setSql(registration.options == null ? "" : registration.options.sql())
                     .setElapsedMillis(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - registration.startNanos))
                     .setCpuMillis(tasks.getCpuTime().toMillis())
                     .setMemoryBytes(tasks.getMemory().getUsedBytes())
                     .setNodeCount(1);
-            if (selection.getCancels()) {
-                tasks.failGroup(new MergepoolException(
-                        ErrorCode.QUERY_LIMIT_EXCEEDED, "The query was cancelled with `mergepool query cancel`"));
-            }
+            addIfSelected(queries, selection, status, tasks::failGroup);
         });
+        Set<Long> listedIds =
+                queries.getQueriesList().stream().map(QueryStatus::getQueryId).collect(Collectors.toSet());
+        for (RunningStatement statement : statements) {
+            QueryStatus.Builder status = statement
+                    .getStatus()
+                    .setSql(statement.getSql())
+                    .setNodeCount(listedIds.contains(statement.getStatementId()) ? 0 : 1);
+            addIfSelected(queries, selection, status, statement::cancelStatement);
+        }
         return queries.build();
+    }
+
+    private static void addIfSelected(
+            QueryList.Builder queries,
+            QuerySelection selection,
+            QueryStatus.Builder status,
+            Consumer<MergepoolException> canceller) {
+        if ((selection.hasQueryId() && selection.getQueryId() != status.getQueryId())
+                || !(selection.getTenantName().isEmpty()
+                        || selection.getTenantName().equals(status.getTenantName()))) {
+            return;
+        }
+        queries.addQueries(status.setSql(Ascii.truncate(status.getSql(), MAX_LISTED_SQL_LENGTH, "...")));
+        if (selection.getCancels()) {
+            canceller.accept(new MergepoolException(
+                    ErrorCode.QUERY_LIMIT_EXCEEDED, "The query was cancelled with `mergepool query cancel`"));
+        }
     }
 
     /** Fails this node's part of the tenant's queries. Their coordinators may not know of the deletion yet. */

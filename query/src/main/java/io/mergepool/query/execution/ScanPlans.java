@@ -41,11 +41,12 @@ final class ScanPlans {
                 scan, _ -> ScanPlan.create(scan.table().schema(), scan.filter(), memory::reserveBytes));
     }
 
-    /** Returns the shards that {@code plan} reads by their owner, starting with this node, which may have none. */
-    SequencedMap<QueryNode, List<ShardId>> assignShards(PlanNode plan, QueryCluster cluster) {
+    /** Returns the shards that {@code roots} read by their owner, starting with this node, which may have none. */
+    SequencedMap<QueryNode, List<ShardId>> assignShards(List<PlanNode> roots, QueryCluster cluster) {
         SequencedMap<QueryNode, List<ShardId>> shardsByNode = new LinkedHashMap<>();
         shardsByNode.put(cluster.getLocalNode(), new ArrayList<>());
-        addShards(plan, cluster, new HashSet<>(), shardsByNode);
+        Set<ShardId> assignedShards = new HashSet<>();
+        roots.forEach(root -> addShards(root, cluster, assignedShards, shardsByNode));
         return shardsByNode;
     }
 
@@ -69,6 +70,14 @@ final class ScanPlans {
             }
         }
         return Maps.transformValues(owners, PlanFragment.ShardOwners.Builder::build);
+    }
+
+    static List<PlanNode.Scan> listScans(PlanNode plan) {
+        return plan instanceof PlanNode.Scan scan
+                ? List.of(scan)
+                : plan.getInputs().stream()
+                        .flatMap(input -> listScans(input).stream())
+                        .toList();
     }
 
     static boolean hasJoin(PlanNode plan) {

@@ -9,6 +9,7 @@ import com.google.common.collect.Lists;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
+import io.mergepool.format.TableSchema;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.ColumnReference;
@@ -16,8 +17,10 @@ import io.mergepool.query.expression.Expression.Constant;
 import io.mergepool.query.expression.Expressions;
 import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.query.plan.AggregateCall;
+import io.mergepool.query.plan.JoinKind;
 import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.plan.RowChange;
+import io.mergepool.query.scan.ScanPlan;
 import io.mergepool.query.value.ColumnNames;
 import io.mergepool.query.value.SqlValues;
 import io.mergepool.sql.optimize.Simplifier;
@@ -35,6 +38,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +93,15 @@ final class MutationBinder {
                 .flatMap(expression -> context.subqueries.listPlaceholders(expression).stream())
                 .distinct()
                 .toList();
+        RowChange simplified = simplifyChange(first, Map.of());
+        Supplier<StatementPlan> shardPlan = () -> planForShards(first, placeholders, parameterRows);
+        return parameterRows.size() > 1 || (placeholders.isEmpty() && joinedTables == null && selectsOneKey(simplified))
+                ? shardPlan.get()
+                : planQuery(simplified, shardPlan);
+    }
+
+    private StatementPlan planForShards(
+            RowChange first, List<ColumnReference> placeholders, List<@Nullable Object[]> parameterRows) {
         if (!placeholders.isEmpty() || joinedTables != null) {
             if (parameterRows.size() > 1) {
                 throw createBatchError();
@@ -136,6 +149,37 @@ final class MutationBinder {
 
     private static MergepoolException createBatchError() {
         return createUnsupported("A batch of parameter rows for an UPDATE or DELETE that reads other rows");
+    }
+
+    private boolean selectsOneKey(RowChange change) {
+        return ScanPlan.create(table.schema(), change.condition()).request().getKeysCount() == 1;
+    }
+
+    /** If several rows of the FROM clause match one of the table, an arbitrary one is used. */
+    private StatementPlan.QueryMutation planQuery(RowChange change, Supplier<StatementPlan> shardPlan) {
+        TableSchema schema = table.schema();
+        List<ColumnReference> columns = scan.relation().getColumns();
+        RelationBuilder builder = new RelationBuilder(context, scan.relation());
+        if (joinedTables != null) {
+            builder.joinLateral(JoinKind.INNER, joinedTables);
+        }
+        builder.addFilter(change.condition());
+        if (joinedTables != null) {
+            builder.retainFirstRows(
+                    schema.keyColumnIndexes().stream().map(columns::get).toList(), List.of());
+        }
+        boolean isDelete = change.assignments().isEmpty();
+        List<Expression> outputs = new ArrayList<>();
+        for (int index = 0; index < columns.size(); index++) {
+            if (!isDelete || schema.isTombstoneColumn(index)) {
+                outputs.add(builder.joinSubqueries(change.assignments().getOrDefault(index, columns.get(index))));
+            }
+        }
+        return new StatementPlan.QueryMutation(
+                usedColumns.hideUnusedColumns(),
+                context.createPlan(builder.getRelation(), outputs),
+                isDelete,
+                shardPlan);
     }
 
     private boolean hasScan(Relation relation) {

@@ -4,17 +4,15 @@ import java.util.Optional;
 
 /**
  * The syntax tree of {@code sql}. It depends on no tenant or table, so it can be cached by its text.
- *
- * @param hasSelect whether the text has the keyword SELECT
  */
-public record ParsedStatement(String sql, StatementSyntax syntax, int parameterCount, boolean hasSelect) {
-    /** Returns the statement if it is an INSERT with a VALUES list that reads no table. */
-    public Optional<StatementSyntax.Insert> findConstantInsert() {
-        return syntax instanceof StatementSyntax.Insert insert
-                        && insert.source() instanceof QuerySyntax.ValueRows
-                        && !hasSelect
-                ? Optional.of(insert)
-                : Optional.empty();
+public record ParsedStatement(String sql, StatementSyntax syntax, int parameterCount) {
+    /** Returns the name of the table that the statement changes, if it is an INSERT, UPDATE or DELETE. */
+    public Optional<String> findDmlTableName() {
+        return switch (syntax) {
+            case StatementSyntax.Insert insert -> Optional.of(insert.tableName());
+            case StatementSyntax.Mutation mutation -> Optional.of(mutation.tableName());
+            default -> Optional.empty();
+        };
     }
 
     /** Returns whether the statement returns rows and changes nothing. */

@@ -35,7 +35,7 @@ public final class SqlParser {
         if (tokens.peekToken().kind() != Token.Kind.END) {
             throw tokens.createSyntaxError(expected);
         }
-        return new ParsedStatement(sql, syntax, tokens.getParameterCount(), tokens.hasReadSelect());
+        return new ParsedStatement(sql, syntax, tokens.getParameterCount());
     }
 
     private static void skipSemicolons(TokenStream tokens) {

@@ -34,7 +34,6 @@ final class TokenStream {
     private int parenthesisDepth;
     private int recursionDepth;
     private int parameterCount;
-    private boolean hasReadSelect;
     private boolean hasNumberedParameters;
 
     TokenStream(String sql) {
@@ -61,7 +60,6 @@ final class TokenStream {
         Token token = peekToken();
         lookahead.removeFirst();
         previousEnd = token.end();
-        hasReadSelect |= token.matches("SELECT");
         parenthesisDepth += token.matches("(") ? 1 : token.matches(")") ? -1 : 0;
         if (parenthesisDepth > SqlLimits.MAX_PARENTHESIS_DEPTH) {
             throw createInvalidArgument(
@@ -90,10 +88,6 @@ final class TokenStream {
     /** Returns the number of values that the parameters read so far need. */
     int getParameterCount() {
         return parameterCount;
-    }
-
-    boolean hasReadSelect() {
-        return hasReadSelect;
     }
 
     boolean isAt(String... keywords) {

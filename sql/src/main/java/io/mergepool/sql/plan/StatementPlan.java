@@ -19,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 public sealed interface StatementPlan {
     record Query(List<Column> columns, PlanNode plan) implements StatementPlan {}
 
+    /** INSERT, UPDATE or DELETE. */
+    sealed interface RowChanges extends StatementPlan {
+        TableDefinition table();
+    }
+
     /**
      * INSERT with VALUES or a query.
      *
@@ -26,14 +31,23 @@ public sealed interface StatementPlan {
      * @param sources plans for whole rows in the table's types, in order. Each is planned when it is requested
      */
     record Insert(TableDefinition table, boolean isConstant, boolean readsTables, Iterable<PlanNode> sources)
-            implements StatementPlan {}
+            implements RowChanges {}
 
     /**
-     * An UPDATE or DELETE that reads only the row that it changes.
+     * An UPDATE or DELETE of one key, or with several rows of parameters, that reads only the rows that it changes.
      *
      * @param changes one for each row of parameters
      */
-    record Mutation(TableDefinition table, Iterable<RowChange> changes) implements StatementPlan {}
+    record Mutation(TableDefinition table, Iterable<RowChange> changes) implements RowChanges {}
+
+    /**
+     * An UPDATE or DELETE whose changes one query computes.
+     *
+     * @param rowPlan returns rows with distinct keys: whole new rows, or for a DELETE their key and version columns in table order
+     * @param shardPlan plans the statement for its shards' owners, which apply changes that exceed one commit record
+     */
+    record QueryMutation(TableDefinition table, PlanNode rowPlan, boolean isDelete, Supplier<StatementPlan> shardPlan)
+            implements RowChanges {}
 
     /**
      * An UPDATE whose rows a query selects, and whose owners need the whole results of its uncorrelated subqueries to evaluate

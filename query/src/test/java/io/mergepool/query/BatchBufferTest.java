@@ -1,4 +1,4 @@
-package io.mergepool.frontend.statement;
+package io.mergepool.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.mergepool.frontend.statement;
+package io.mergepool.query;
 
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
@@ -74,6 +74,14 @@ public final class BatchBuffer {
     /** Returns a view of the retained rows. */
     public List<RowBatch> getBatches() {
         return Collections.unmodifiableList(batches);
+    }
+
+    /** Replaces the batches, of which there must be one, by their concatenation, and returns it. */
+    public RowBatch concatenateBatches() {
+        RowBatch rows = RowBatches.concatenate(batches);
+        clearBatches();
+        addBatch(rows);
+        return rows;
     }
 
     public boolean isEmpty() {

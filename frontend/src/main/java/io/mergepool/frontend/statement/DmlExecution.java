@@ -1,0 +1,155 @@
+package io.mergepool.frontend.statement;
+
+import com.google.common.base.Stopwatch;
+import io.grpc.Context;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.ErrorReason;
+import io.mergepool.common.GrpcErrors;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.protocol.CommitOutcome;
+import io.mergepool.protocol.CommitRequest;
+import io.mergepool.query.ChangeSet;
+import io.mergepool.query.ConflictPolicy;
+import io.mergepool.query.ReadTracker;
+import io.mergepool.query.RecordChangeSet;
+import io.mergepool.query.RunningStatement;
+import io.mergepool.query.Session;
+import io.mergepool.sql.plan.StatementPlan;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One attempt of an INSERT, UPDATE or DELETE: a query at one position and one commit record, which are repeated while the leader
+ * reports a conflict. See docs/protocol.md.
+ */
+public final class DmlExecution {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DmlExecution.class);
+
+    /** A plan is made again if one of its tables turns out to be dropped or altered, since the name may have a new table. */
+    private static final int MAX_PLAN_COUNT = 3;
+
+    private final Session session;
+    private final Stopwatch stopwatch = Stopwatch.createStarted();
+    private final String sql;
+    private final @Nullable WriteAttempt attempt;
+    private final Supplier<StatementPlan> planner;
+
+    /**
+     * @param attempt null if the client sent no request id
+     * @param planner returns a {@link StatementPlan.RowChanges} for the current catalog and time
+     */
+    public DmlExecution(Session session, String sql, @Nullable WriteAttempt attempt, Supplier<StatementPlan> planner) {
+        this.session = session;
+        this.sql = sql;
+        this.attempt = attempt;
+        this.planner = planner;
+    }
+
+    /**
+     * Blocks until the changes are durable, and returns the number of changed rows. The result is empty if they exceed one commit
+     * record, so that an {@link UpdateExecution} has to run.
+     */
+    public OptionalLong tryCommitStatement() {
+        try (RunningStatement statement = session.queries().registerStatement(session.tenantName(), sql)) {
+            CommitOutcome outcome = commitAttempt(statement);
+            return outcome.hasRowCount() ? OptionalLong.of(outcome.getRowCount()) : OptionalLong.empty();
+        }
+    }
+
+    private CommitOutcome commitAttempt(RunningStatement statement) {
+        for (int planCount = 1; ; planCount++) {
+            try {
+                return commitPlan(statement, (StatementPlan.RowChanges) planner.get());
+            } catch (RuntimeException cause) {
+                MergepoolException error = GrpcErrors.toMergepoolException(cause);
+                if (error.getCause() instanceof RecordChangeSet.CapacityExceededException) {
+                    return attempt == null
+                            ? CommitOutcome.getDefaultInstance()
+                            : attempt.commitUseOfStatementRecord().join();
+                }
+                if (error.getCode() != ErrorCode.NOT_FOUND || planCount == MAX_PLAN_COUNT) {
+                    return commitFailure(error);
+                }
+            }
+        }
+    }
+
+    private CommitOutcome commitPlan(RunningStatement statement, StatementPlan.RowChanges plan) {
+        ConflictPolicy policy = new ConflictPolicy(statement.getStatementId(), plan instanceof StatementPlan.Insert);
+        while (true) {
+            try {
+                return commitEvaluation(statement, plan, policy);
+            } catch (RuntimeException cause) {
+                MergepoolException error = GrpcErrors.toMergepoolException(cause);
+                boolean isConflict = error.getReason() == ErrorReason.CONFLICT;
+                if (isConflict) {
+                    policy.recordConflict();
+                }
+                if (!isConflict
+                        || stopwatch.elapsed().compareTo(session.limits().queryTimeout()) >= 0) {
+                    releasePriority(policy);
+                    throw error;
+                }
+            }
+        }
+    }
+
+    private CommitOutcome commitEvaluation(
+            RunningStatement statement, StatementPlan.RowChanges plan, ConflictPolicy policy) {
+        statement.startEvaluation();
+        Duration startTime = stopwatch.elapsed();
+        ReadTracker reads = new ReadTracker(policy.isAsOfSnapshot() ? plan.table() : null);
+        try (ChangeSet changes = session.createChangeSet()) {
+            long rowCount = new ChangeEvaluator(session, statement, reads, changes).evaluatePlan(plan);
+            CommitRequest.Builder request = CommitRequest.newBuilder();
+            request.getRecordBuilder().getOutcomeBuilder().setRowCount(rowCount);
+            if (rowCount == 0) {
+                // The statement takes effect at its snapshot, like a query.
+                releasePriority(policy);
+                if (attempt == null) {
+                    return request.getRecord().getOutcome();
+                }
+            } else if (reads.hasReads()) {
+                request.setReadSet(policy.completeReadSet(
+                                reads.toReadSet(), stopwatch.elapsed().minus(startTime)))
+                        .addAllWrites(reads.listSnapshotSequences());
+            }
+            session.checkNotCancelled();
+            statement.startCommit();
+            return (attempt == null
+                            ? changes.commitChanges(null, request.build())
+                            : attempt.commitStatement(plan.table().tableId(), changes, request.build()))
+                    .join();
+        }
+    }
+
+    /** The result is not awaited, because the priority expires anyway. */
+    private void releasePriority(ConflictPolicy policy) {
+        policy.createRelease()
+                .ifPresent(release -> Context.ROOT.run(() -> {
+                    CommitRequest.Builder request = CommitRequest.newBuilder().setReadSet(release);
+                    request.getRecordBuilder().getOutcomeBuilder().setRowCount(0);
+                    var _ = session.warehouse().commitRecord(List.of(), null, request.build());
+                }));
+    }
+
+    /** Throws {@code error}, unless another attempt was committed. */
+    private CommitOutcome commitFailure(MergepoolException error) {
+        if (attempt == null || !WriteAttempt.endsOtherAttempts(error)) {
+            throw error;
+        }
+        if (error.getCode() == ErrorCode.INTERNAL) {
+            LOGGER.error("A statement failed", error);
+        }
+        CommitOutcome outcome = attempt.commitStatementFailure().join();
+        if (outcome.hasFailedAttempts()) {
+            throw error;
+        }
+        return outcome;
+    }
+}
