@@ -112,6 +112,7 @@ final class StorageNode implements Incarnation {
     private final Peers peers;
     private final Membership membership;
     private final FlightSqlService sql;
+    private final GroupWarehouse warehouse;
     private final PeerGrpcService peerService;
     private final QueryEngine queryEngine;
     private final QueryGrpcService queryService;
@@ -237,18 +238,10 @@ final class StorageNode implements Incarnation {
         new RetentionEnforcer(catalog, peers, host, operations, store.getHealth(), controlLoop, backgroundThreads)
                 .schedulePass();
         catalog.addChangeListener(snapshot -> cacheEraser.handleCatalogChange(snapshot.getMessage()));
+        warehouse = new GroupWarehouse(
+                catalog, tenants, tables, router, new BatchRouter(catalog, host, router, requestThreads), operations);
         sql = new FlightSqlService(
-                new GroupWarehouse(
-                        catalog,
-                        tenants,
-                        tables,
-                        router,
-                        new BatchRouter(catalog, host, router, requestThreads),
-                        operations),
-                new GroupQueryRunner(queryEngine, catalog),
-                statements,
-                settings.sqlLimits(),
-                memory);
+                warehouse, new GroupQueryRunner(queryEngine, catalog), statements, settings.sqlLimits(), memory);
         AdminGrpcService admin = new AdminGrpcService(
                 tenants,
                 tables,
@@ -401,5 +394,9 @@ final class StorageNode implements Incarnation {
 
     private static ThreadFactory createThreadFactory(String name) {
         return Thread.ofPlatform().name(name + "-", 0).daemon().factory();
+    }
+
+    GroupWarehouse getWarehouse() {
+        return warehouse;
     }
 }

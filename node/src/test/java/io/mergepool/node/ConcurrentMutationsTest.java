@@ -2,18 +2,16 @@ package io.mergepool.node;
 
 import static io.mergepool.node.TestGroup.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.ErrorCode;
-import io.mergepool.common.MergepoolException;
-import io.mergepool.testsupport.ExpectedFailure;
 import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,7 +25,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A write changes a row after an UPDATE or DELETE has read and checked it, and before the statement is applied. */
+/** A write changes a row after an UPDATE or DELETE has read it, and before the statement commits. */
 @Timeout(120)
 @SlowTest
 class ConcurrentMutationsTest {
@@ -84,30 +82,6 @@ class ConcurrentMutationsTest {
         }
     }
 
-    @Test
-    void repeatEvaluatesSkippedRowsWithTimeOfFirstAttempt() {
-        createTable(4);
-        client.execute("ALTER TABLE t ADD COLUMN at TIMESTAMP");
-        String sql = "UPDATE t SET n = n + amount, at = now() FROM bonuses b WHERE b.k = t.n";
-        interruptAfterFirstEvaluation(sql);
-
-        assertThat(client.executeWithId("p", 1, sql)).isEqualTo(20);
-
-        assertThat(client.queryRows("SELECT k, n FROM t WHERE n <> 1")).containsExactly(List.of(3L, 57));
-        assertThat(client.queryRows("SELECT DISTINCT at FROM t")).hasSize(1);
-    }
-
-    /** Leaves the record of {@code sql} applied to all rows but row 3, which is set to 50 meanwhile. */
-    private void interruptAfterFirstEvaluation(String sql) {
-        group.runBeforeNextStatementRecord(() -> {
-            client.execute("UPDATE t SET n = 50 WHERE k = 3");
-            group.holdRequests("putIfMatch", "/statements/").release().completeExceptionally(new IOException("reset"));
-        });
-        assertFails(ErrorCode.UNAVAILABLE, () -> client.executeWithId("p", 1, sql));
-        assertThat(client.queryRows("SELECT k, n FROM t WHERE n <> 1")).containsExactly(List.of(3L, 50));
-        group.holdRequests("", "");
-    }
-
     /** Returns a statement that reads bonuses, and a script that alters or replaces that table. */
     static Stream<Arguments> listSourceChanges() {
         String deletion = "DELETE FROM t WHERE NOT EXISTS (SELECT 1 FROM bonuses b WHERE b.amount = t.n)";
@@ -116,14 +90,15 @@ class ConcurrentMutationsTest {
         String creation =
                 "CREATE TABLE bonuses (k BIGINT PRIMARY KEY, amount INT); INSERT INTO bonuses VALUES (50, 50)";
         return Stream.of(
-                Arguments.of(deletion, "ALTER TABLE bonuses RENAME TO old; " + creation),
-                Arguments.of(join, "ALTER TABLE bonuses RENAME TO old; " + creation),
-                Arguments.of(subquery, "DROP TABLE bonuses; " + creation),
-                Arguments.of(subquery, "ALTER TABLE bonuses RENAME amount TO old; ALTER TABLE bonuses ADD amount INT"));
+                Arguments.of(deletion, "ALTER TABLE bonuses RENAME TO old; " + creation, 19),
+                Arguments.of(join, "ALTER TABLE bonuses RENAME TO old; " + creation, 1),
+                Arguments.of(subquery, "DROP TABLE bonuses; " + creation, 20),
+                Arguments.of(
+                        subquery, "ALTER TABLE bonuses RENAME amount TO old; ALTER TABLE bonuses ADD amount INT", 20));
     }
 
     @Test
-    void skippedRowIsEvaluatedAfterUnrelatedWriteToSource() {
+    void statementIsRepeatedAfterUnrelatedWriteToSource() {
         createTable(4);
         group.runBeforeNextStatementRecord(
                 () -> executeScript("INSERT INTO bonuses VALUES (99, 0); INSERT INTO t VALUES (3, 50)"));
@@ -135,42 +110,46 @@ class ConcurrentMutationsTest {
     }
 
     @Test
-    @ExpectedFailure("A skipped row is evaluated on the current rows of the source")
     void statementDoesNotCombineTwoStatesOfSource() {
-        skippedRowIsNotEvaluatedAfterSourceChange(
-                "UPDATE t SET n = n + amount FROM bonuses b WHERE b.k = t.n", "UPDATE bonuses SET amount = 2 * amount");
+        createTable(4);
+        group.runBeforeNextStatementRecord(
+                () -> executeScript("UPDATE bonuses SET amount = 2 * amount; INSERT INTO t VALUES (3, 50)"));
+
+        assertThat(client.executeWithId("p", 1, "UPDATE t SET n = n + amount FROM bonuses b WHERE b.k = t.n"))
+                .isEqualTo(20);
+        assertThat(client.queryRows("SELECT k, n FROM t WHERE n <> 2")).containsExactly(List.of(3L, 64));
+    }
+
+    /** Every evaluation is followed by a write of row 3, until one commits as of its snapshot. */
+    @Test
+    void newerRowsOfConstantFeedWin() throws IOException {
+        group.startNode("b");
+        createTable(4);
+        AtomicInteger feedValue = new AtomicInteger(100);
+        group.runBeforeNextStatementRecord(new Runnable() {
+            @Override
+            public void run() {
+                client.execute("INSERT INTO t VALUES (3, %d)".formatted(feedValue.addAndGet(100)));
+                group.runBeforeNextStatementRecord(this);
+            }
+        });
+
+        assertThat(client.executeWithId("p", 1, "UPDATE t SET n = n + 1")).isEqualTo(20);
+        assertThat(client.queryRows("SELECT k, n FROM t WHERE n <> 1")).containsExactly(List.of(3L, feedValue.get()));
     }
 
     private void executeScript(String script) {
         Splitter.on("; ").split(script).forEach(client::execute);
     }
 
-    private void assertRowStaysSkipped(String sql) {
-        for (int attemptIndex = 0; attemptIndex < 2; attemptIndex++) {
-            assertThatThrownBy(() -> client.executeWithId("p", 1, sql))
-                    .matches(error -> MergepoolException.hasCode(error, ErrorCode.PARTLY_APPLIED))
-                    .hasMessageContaining("changed 19 rows, but not 1 rows");
-            assertThat(client.queryRows("SELECT k, n FROM t WHERE n <> 1")).containsExactly(List.of(3L, 50));
-        }
-    }
-
     @ParameterizedTest
     @MethodSource("listSourceChanges")
-    void skippedRowIsNotEvaluatedAfterSourceChange(String sql, String script) {
+    void statementIsPlannedAgainAfterSourceChange(String sql, String script, long expectedRowCount) {
         createTable(4);
         group.runBeforeNextStatementRecord(() -> executeScript(script + "; INSERT INTO t VALUES (3, 50)"));
 
-        assertRowStaysSkipped(sql);
-    }
-
-    @ParameterizedTest
-    @MethodSource("listSourceChanges")
-    void repeatDoesNotEvaluateSkippedRowAfterSourceChange(String sql, String script) {
-        createTable(4);
-        interruptAfterFirstEvaluation(sql);
-        executeScript(script);
-
-        assertRowStaysSkipped(sql);
+        assertThat(client.executeWithId("p", 1, sql)).isEqualTo(expectedRowCount);
+        assertThat(client.queryRows("SELECT k FROM t WHERE n = 1 OR k = 3")).containsExactly(List.of(3L));
     }
 
     @Test
@@ -297,7 +276,7 @@ class ConcurrentMutationsTest {
             n < ANY (SELECT k FROM t) AND n < (SELECT k + 10 FROM t LIMIT 1)
             n < (SELECT count(*) FROM t)
             """)
-    void incrementRechecksCurrentVersionWithoutConflict(String condition) {
+    void incrementRechecksCurrentVersion(String condition) {
         createTable(4);
         group.runBeforeNextStatementRecord(
                 () -> executeScript(
@@ -309,12 +288,12 @@ class ConcurrentMutationsTest {
         assertThat(client.queryRows("SELECT k, n FROM t WHERE n <> 1 ORDER BY k"))
                 .containsExactly(List.of(3L, 6), List.of(4L, 70));
 
-        // The same rows from a blind write follow the statement instead.
+        // A blind write of its keys precedes the statement too.
         group.runBeforeNextStatementRecord(() -> client.execute("INSERT INTO t VALUES (3, 5), (4, 70)"));
         assertThat(client.executeWithId("p", 2, "UPDATE t SET n = n + 1 WHERE " + condition))
-                .isEqualTo(18);
+                .isEqualTo(19);
         assertThat(client.queryRows("SELECT k, n FROM t WHERE n <> 2 ORDER BY k"))
-                .containsExactly(List.of(3L, 5), List.of(4L, 70));
+                .containsExactly(List.of(3L, 6), List.of(4L, 70));
     }
 
     @ParameterizedTest
@@ -353,9 +332,10 @@ class ConcurrentMutationsTest {
                         List.of(0L, 0L, excludedRowCount - 1L), List.of(1L, (long) excludedRowCount, 349_999L));
     }
 
-    @Test
-    void overflowOnOneShardChangesNothing() {
-        createTable(1);
+    @ParameterizedTest
+    @CsvSource({"1", "4"})
+    void overflowChangesNothing(int shardCount) {
+        createTable(shardCount);
         String sql = "UPDATE t SET n = n + 1";
         group.runBeforeNextStatementRecord(() -> client.execute("UPDATE t SET n = n + 2147483647 WHERE k = 3"));
 
@@ -365,15 +345,6 @@ class ConcurrentMutationsTest {
         }
         client.execute("UPDATE t SET n = 0");
         assertThat(client.executeWithId("p", 1, sql)).isEqualTo(20);
-    }
-
-    @Test
-    void overflowAfterAChangeOnOtherShardsSaysWhatIsApplied() {
-        createTable(4);
-        group.runBeforeNextStatementRecord(() -> client.execute("UPDATE t SET n = n + 2147483647 WHERE k = 3"));
-
-        assertThatThrownBy(() -> client.execute("UPDATE t SET n = n + 1"))
-                .hasMessageContaining("changed 19 rows, but not 1 rows that other writes changed meanwhile: Type INT");
     }
 
     @ParameterizedTest

@@ -1,11 +1,8 @@
 package io.mergepool.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.mergepool.client.MergepoolClient;
-import io.mergepool.common.ErrorCode;
-import io.mergepool.common.MergepoolException;
 import io.mergepool.testsupport.SlowTest;
 import java.nio.file.Path;
 import java.util.List;
@@ -43,13 +40,10 @@ class OwnTableDeleteTest {
                 client.execute("INSERT INTO t VALUES (3, 104)");
             });
 
-            Throwable error = catchThrowable(() -> client.executeWithId("p", 1, sql));
+            assertThat(client.executeWithId("p", 1, sql)).isEqualTo(19);
 
             assertThat(client.queryRows("SELECT k, parent FROM t ORDER BY k"))
                     .containsExactly(List.of(3, 104), List.of(104, 104));
-            assertThat(error)
-                    .matches(cause -> MergepoolException.hasCode(cause, ErrorCode.PARTLY_APPLIED))
-                    .hasMessageContaining("changed 19 rows, but not 1 rows");
             assertThat(client.executeWithId("p", 2, sql)).isZero();
         }
     }

@@ -14,6 +14,7 @@ import io.mergepool.common.TlsSettings;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.node.LateRecordEraser.TenantIdentity;
 import io.mergepool.protocol.AdminServiceGrpc;
+import io.mergepool.protocol.CommitRecord;
 import io.mergepool.protocol.NodeReference;
 import io.mergepool.protocol.StoreLocation;
 import io.mergepool.protocol.TenantUpdate;
@@ -153,6 +154,14 @@ final class TestGroup implements AutoCloseable {
                 new SimpleMeterRegistry(),
                 earlierTenants,
                 fatalErrors::add);
+        node.getWarehouse().setCommitListener(header -> {
+            CommitRecord record = header.getRecord();
+            if (record.getOutcome().hasRowCount()
+                    && !record.getTableName().isEmpty()
+                    && !record.getRequest().hasTableId()) {
+                Optional.ofNullable(statementRecordAction.getAndSet(null)).ifPresent(Runnable::run);
+            }
+        });
         resources.add(node);
         cachesByNode.put(node, cache);
         return node;
@@ -188,7 +197,7 @@ final class TestGroup implements AutoCloseable {
         store.delete(listKeys().stream().filter(isDeleted).toList()).join();
     }
 
-    /** Runs {@code action} when the next statement has been evaluated and checked, before its record is stored. */
+    /** Runs {@code action} when the next statement has been evaluated, before its commit record or statement record is sent. */
     void runBeforeNextStatementRecord(Runnable action) {
         statementRecordAction.set(action);
     }

@@ -1,5 +1,6 @@
 package io.mergepool.node.routing;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
@@ -44,6 +45,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -63,6 +65,7 @@ public final class GroupWarehouse implements Warehouse {
     private final RunningOperations operations;
     private final ProducerPool producers;
     private final TenantCredential caller;
+    private volatile Consumer<CommitRequest> commitListener = _ -> {};
     private final List<Long> initialFenceIds;
     private final Map<Long, List<Long>> initialRequestFences;
 
@@ -95,8 +98,15 @@ public final class GroupWarehouse implements Warehouse {
         this.operations = shared.operations;
         this.producers = shared.producers;
         this.caller = caller;
+        this.commitListener = shared.commitListener;
         this.initialFenceIds = DefinitionRequest.listFenceIds(catalog.getSnapshot(), caller.tenantName());
         this.initialRequestFences = catalog.getSnapshot().getRequestFencesByTableId();
+    }
+
+    /** Passes the header of each record of later callers to {@code listener}, before the record is sent. */
+    @VisibleForTesting
+    public void setCommitListener(Consumer<CommitRequest> listener) {
+        commitListener = listener;
     }
 
     @Override
@@ -225,6 +235,7 @@ public final class GroupWarehouse implements Warehouse {
     @Override
     public CompletableFuture<CommitOutcome> commitRecord(
             List<TableRows> writes, @Nullable RequestId requestId, CommitRequest header) {
+        commitListener.accept(header);
         caller.checkToken(catalog.getSnapshot());
         Supplier<CompletableFuture<CommitOutcome>> commit =
                 () -> batchRouter.commitRecord(caller, writes, requestId, header);

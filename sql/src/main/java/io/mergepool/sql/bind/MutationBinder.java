@@ -163,7 +163,10 @@ final class MutationBinder {
         if (joinedTables != null) {
             builder.joinLateral(JoinKind.INNER, joinedTables);
         }
-        builder.addFilter(change.condition());
+        // The conjuncts that can fail see only the rows that the others select.
+        builder.addFilter(Expressions.combineConjuncts(Expressions.splitConjuncts(change.condition()).stream()
+                .sorted(Comparator.comparing(Expressions::canFail))
+                .toList()));
         if (joinedTables != null) {
             builder.retainFirstRows(
                     schema.keyColumnIndexes().stream().map(columns::get).toList(), List.of());

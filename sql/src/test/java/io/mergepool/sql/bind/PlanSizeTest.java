@@ -77,8 +77,10 @@ class PlanSizeTest {
     @ParameterizedTest
     @ValueSource(strings = {"> ALL", "= ALL", "<= ANY", "<> ANY"})
     void quantifiedComparisonOfUpdateKeepsOnlyExtremeValues(String comparison) {
-        StatementPlan.SubqueryMutation mutation = (StatementPlan.SubqueryMutation)
-                planStatement("UPDATE wide SET c1 = 0 WHERE c1 %s (SELECT x FROM links)".formatted(comparison));
+        StatementPlan.SubqueryMutation mutation = (StatementPlan.SubqueryMutation) ((StatementPlan.QueryMutation)
+                        planStatement("UPDATE wide SET c1 = 0 WHERE c1 %s (SELECT x FROM links)".formatted(comparison)))
+                .shardPlan()
+                .get();
         List<Object[]> rows = LongStream.range(0, 20_000)
                 .mapToObj(value -> new Object[] {0L, value})
                 .toList();
