@@ -22,8 +22,8 @@ class AbandonedAttemptTest {
             assertThatThrownBy(() -> sendAttempt(server, "4")).hasMessageContaining("by zero");
             server.executeUpdate("UPDATE t SET n = 2");
 
-            assertThatThrownBy(() -> sendAttempt(server, "1")).hasMessageContaining("by zero");
-            assertThatThrownBy(() -> sendAttempt(server, "3")).hasMessageContaining("by zero");
+            assertThatThrownBy(() -> sendAttempt(server, "1")).hasMessageContaining("attempt_number=1 is below 4");
+            assertThatThrownBy(() -> sendAttempt(server, "3")).hasMessageContaining("attempt_number=3 is below 4");
             assertThatThrownBy(() -> sendAttempt(server, "x")).hasMessageContaining("attempt_number=x");
             assertThat(server.queryText("SELECT n FROM t")).isEqualTo("2");
 

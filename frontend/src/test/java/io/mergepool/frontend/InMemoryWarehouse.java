@@ -12,7 +12,9 @@ import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.protocol.CommitOutcome;
+import io.mergepool.protocol.CommitRecord;
 import io.mergepool.protocol.CommitRequest;
+import io.mergepool.protocol.FailedAttempts;
 import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ScanRequest;
@@ -64,6 +66,7 @@ final class InMemoryWarehouse implements Warehouse {
 
     private final Map<List<String>, TableDefinition> tables = new HashMap<>();
     private final Map<Long, NavigableMap<byte[], Object[]>> rowsByTableId = new HashMap<>();
+    private final Map<List<Object>, CommitOutcome> outcomesByIdentity = new HashMap<>();
     final Set<RequestId> appliedRequestIds = new HashSet<>();
 
     @Override
@@ -309,15 +312,33 @@ final class InMemoryWarehouse implements Warehouse {
                                 && (range.getEnd().isEmpty() || order.compare(key, range.getEnd()) < 0));
     }
 
-    /** No attempt is late here. */
     @Override
     public synchronized CompletableFuture<CommitOutcome> commitRecord(
             List<TableRows> writes, RequestId requestId, CommitRequest header) {
+        CommitRecord record = header.getRecord();
+        List<Object> identity = List.of(requestId == null ? new Object() : requestId, record.getRequest());
+        CommitOutcome earlier = outcomesByIdentity.getOrDefault(identity, CommitOutcome.getDefaultInstance());
+        FailedAttempts failures = earlier.getFailedAttempts();
+        CommitOutcome.Builder outcome = record.getOutcome().toBuilder();
+        if (earlier.hasRowCount()
+                || (!outcome.hasFailedAttempts() && failures.getFailureCount() > record.getCheckedFailureCount())) {
+            return CompletableFuture.completedFuture(earlier);
+        }
+        if (outcome.hasFailedAttempts()) {
+            outcome.setFailedAttempts(FailedAttempts.newBuilder()
+                    .setFailureCount(failures.getFailureCount() + 1)
+                    .setAttemptNumber(Math.max(
+                            failures.getAttemptNumber(),
+                            outcome.getFailedAttempts().getAttemptNumber())));
+        }
         return CompletableFuture.allOf(writes.stream()
                         .filter(write -> write.rows().rowCount() > 0)
                         .map(write -> write(write.table(), write.rows(), requestId))
                         .toArray(CompletableFuture[]::new))
-                .thenApply(_ -> header.getRecord().getOutcome());
+                .thenApply(_ -> {
+                    outcomesByIdentity.put(identity, outcome.build());
+                    return outcome.build();
+                });
     }
 
     @Override

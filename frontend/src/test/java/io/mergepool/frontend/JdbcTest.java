@@ -111,7 +111,7 @@ class JdbcTest {
     }
 
     @Test
-    void appliesBatchOfUpdatesInOrderWithOneCheckAndOneScan() throws Exception {
+    void appliesBatchOfUpdatesInOrderWithOneScan() throws Exception {
         server.executeUpdate("CREATE TABLE t (k INT PRIMARY KEY, s VARCHAR)");
         server.executeUpdate("INSERT INTO t VALUES (1, ''), (2, ''), (3, ''), (4, '')");
         try (PreparedStatement update =
@@ -129,7 +129,7 @@ class JdbcTest {
             }
             assertThat(update.executeBatch()).containsExactly(3);
         }
-        assertThat(server.warehouse.scanRequests).hasSize(2);
+        assertThat(server.warehouse.readCount).hasValue(1);
         assertThat(server.queryText("SELECT * FROM t ORDER BY k")).isEqualTo("1|abc;2|b;3|e;4|");
     }
 

@@ -129,6 +129,10 @@ class PushdownTest {
     void looksUpKeyForUpdate() throws Exception {
         assertThat(server.queryText("UPDATE t SET i = i WHERE d = ? AND k = ?", DAY, 2L))
                 .isEqualTo("1");
-        assertThat(server.warehouse.scanRequests.getLast().getKeysCount()).isEqualTo(1);
+        PlanNode.Scan scan = (PlanNode.Scan) server.queries.lastPlan;
+        assertThat(ScanPlan.create(scan.table().schema(), scan.filter())
+                        .request()
+                        .getKeysCount())
+                .isEqualTo(1);
     }
 }

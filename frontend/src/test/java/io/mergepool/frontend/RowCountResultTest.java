@@ -47,7 +47,7 @@ class RowCountResultTest {
             server.executeUpdate("INSERT INTO t VALUES (1, 0), (2, 0)");
             server.queries.engine.close();
 
-            assertThat(server.queryRows("UPDATE t SET n = n + 1")).containsExactly(List.of(2L));
+            assertThat(server.queryRows("INSERT INTO t VALUES (1, 1), (2, 1)")).containsExactly(List.of(2L));
             // A closed engine still runs a plan of constants.
             assertThat(server.queries.lastPlan).isNull();
         }

@@ -307,9 +307,10 @@ class ConcurrentMutationsTest {
         group.runBeforeNextStatementRecord(() -> client.execute("UPDATE t SET n = 2 WHERE " + condition));
 
         assertThat(client.executeWithId("p", 1, "UPDATE t SET n = 1 WHERE " + condition))
-                .isZero();
+                .isOne();
 
-        assertThat(client.queryRows("SELECT k, n FROM t WHERE n <> 0")).containsExactly(List.of(0L, 2));
+        assertThat(client.queryRows("SELECT k, n FROM t WHERE n <> 0 ORDER BY k"))
+                .containsExactly(List.of(0L, 2), List.of(1L, 1));
     }
 
     /** The keys need several parts. The larger subquery exceeds the limit of results that become constants. */

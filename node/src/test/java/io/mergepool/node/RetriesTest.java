@@ -2,7 +2,6 @@ package io.mergepool.node;
 
 import static io.mergepool.node.TestGroup.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.client.BatchWriter;
 import io.mergepool.client.MergepoolClient;
@@ -72,7 +71,7 @@ class RetriesTest {
             UPDATE t SET n = n + 2000000000                                 | 100 | 100 | 200000000100
             DELETE FROM t WHERE k < 30                                      | 30  | 70  | 70
             """)
-    void completesAPartlyAppliedStatementOnce(String sql, long changedCount, long rowCount, long sum) {
+    void appliesARefusedStatementOnce(String sql, long changedCount, long rowCount, long sum) {
         interruptStatement(sql);
 
         for (MergepoolClient client : List.of(second, first, second)) {
@@ -208,9 +207,9 @@ class RetriesTest {
         group.runBeforeNextStatementRecord(() -> second.execute("INSERT INTO t (k, n) VALUES (50, 2147483647)"));
 
         for (MergepoolClient client : List.of(first, second)) {
-            assertFails(ErrorCode.PARTLY_APPLIED, () -> client.executeWithId("p", 1, "UPDATE t SET n = n + 1"));
+            assertFails(ErrorCode.INVALID_ARGUMENT, () -> client.executeWithId("p", 1, "UPDATE t SET n = n + 1"));
         }
-        assertTotals(100, 198L + Integer.MAX_VALUE);
+        assertTotals(100, 99L + Integer.MAX_VALUE);
     }
 
     @Test
@@ -300,9 +299,8 @@ class RetriesTest {
         assertTotals(100, 99 * 2 + 11);
 
         group.runBeforeNextStatementRecord(() -> second.execute("UPDATE t SET n = 1000 WHERE k = 0"));
-        assertThatThrownBy(() ->
-                        first.executeWithId("p", 2, "DELETE FROM t WHERE EXISTS (SELECT 1 FROM t u WHERE u.k = t.n)"))
-                .hasMessageContaining("changed 99 rows, but not 1 rows");
+        assertThat(first.executeWithId("p", 2, "DELETE FROM t WHERE EXISTS (SELECT 1 FROM t u WHERE u.k = t.n)"))
+                .isEqualTo(99);
         assertTotals(1, 1000);
     }
 
@@ -400,10 +398,12 @@ class RetriesTest {
         assertThat(first.queryRows("SELECT * FROM u")).hasSize(1);
     }
 
-    /** Leaves {@code sql} applied on the shards of node a only, and then ends the backpressure. */
+    /** Has node b refuse {@code sql}, and then ends the backpressure. */
     private void interruptStatement(String sql) {
+        List<List<Object>> totals = first.queryRows(TOTALS);
         group.runBeforeNextStatementRecord(this::fillBacklog);
         assertFails(ErrorCode.RETRY_LATER, () -> first.executeWithId("p", 1, sql));
+        assertThat(first.queryRows(TOTALS)).isEqualTo(totals);
         group.drainNode("b");
     }
 

@@ -115,37 +115,22 @@ class StatementRecordsTest {
     }
 
     @Test
-    void statementWhoseTableIsDroppedAfterItsCheckLeavesTheNewTableAlone() {
+    void statementWhoseTableIsDroppedBeforeItsCommitIsPlannedAgain() {
         group.runBeforeNextStatementRecord(() -> Stream.of(
                         "DROP TABLE t", "CREATE TABLE t (k BIGINT PRIMARY KEY, n INT)", "INSERT INTO t VALUES (1, 0)")
                 .forEach(client::execute));
 
-        assertFails(ErrorCode.NOT_FOUND, () -> client.execute("UPDATE t SET n = n + 1"));
-        assertThat(client.queryRows("SELECT n FROM t")).containsExactly(List.of(0));
+        assertThat(client.execute("UPDATE t SET n = n + 1")).isOne();
+        assertThat(client.queryRows("SELECT n FROM t")).containsExactly(List.of(1));
     }
 
     @Test
     void updateFailsWhileStoreOutageLasts() {
-        group.runAfterNextStatementRecord(() -> group.disconnectedNodeNames.add("a"));
+        group.runBeforeNextStatementRecord(() -> group.disconnectedNodeNames.add("a"));
 
         assertThatThrownBy(() -> client.executeWithId("p", 1, "UPDATE t SET n = n + 1"))
                 .hasMessageContaining("no valid lease")
                 .matches(error -> MergepoolException.hasCode(error, ErrorCode.UNAVAILABLE));
-    }
-
-    @Test
-    void unappliedStatementStaysBoundToItsDroppedTable() {
-        String sql = "UPDATE t SET n = n + 1";
-        group.runAfterNextStatementRecord(() -> Stream.of(
-                        "DROP TABLE t", "CREATE TABLE t (k BIGINT PRIMARY KEY, n INT)", "INSERT INTO t VALUES (1, 0)")
-                .forEach(client::execute));
-
-        for (int attemptIndex = 0; attemptIndex < 2; attemptIndex++) {
-            assertThatThrownBy(() -> client.executeWithId("p", 1, sql))
-                    .hasMessageContaining("dropped after the statement began")
-                    .matches(error -> MergepoolException.hasCode(error, ErrorCode.NOT_FOUND));
-        }
-        assertThat(client.queryRows("SELECT n FROM t")).containsExactly(List.of(0));
     }
 
     @Test

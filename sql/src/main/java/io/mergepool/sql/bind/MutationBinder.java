@@ -178,6 +178,8 @@ final class MutationBinder {
                 outputs.add(builder.joinSubqueries(change.assignments().getOrDefault(index, columns.get(index))));
             }
         }
+        PlanNode rowPlan = context.createPlan(builder.getRelation(), outputs);
+        usedColumns.addScannedColumns(rowPlan);
         return new StatementPlan.QueryMutation(
                 usedColumns.hideUnusedColumns(),
                 context.createPlan(builder.getRelation(), outputs),
