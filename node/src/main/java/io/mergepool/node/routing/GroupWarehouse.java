@@ -1,5 +1,6 @@
 package io.mergepool.node.routing;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
@@ -7,8 +8,6 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.format.Column;
 import io.mergepool.format.TableSchema;
-import io.mergepool.format.batch.BatchCodec;
-import io.mergepool.format.batch.RowBatch;
 import io.mergepool.frontend.statement.ProducerPool;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogSnapshot;
@@ -20,7 +19,7 @@ import io.mergepool.node.catalog.TenantCredential;
 import io.mergepool.node.catalog.Tenants;
 import io.mergepool.node.rpc.ShardErrors;
 import io.mergepool.protocol.CommitOutcome;
-import io.mergepool.protocol.CommitRecord;
+import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.IndexQuery;
 import io.mergepool.protocol.PartitionRange;
@@ -31,12 +30,12 @@ import io.mergepool.protocol.TableAlteration;
 import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.StaleNameException;
 import io.mergepool.query.TableDefinition;
+import io.mergepool.query.TableRows;
 import io.mergepool.query.TenantAccess;
 import io.mergepool.query.Warehouse;
 import io.mergepool.shard.ledger.CommitRecords;
 import io.mergepool.shard.ledger.LedgerStates;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -44,9 +43,9 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -66,6 +65,7 @@ public final class GroupWarehouse implements Warehouse {
     private final RunningOperations operations;
     private final ProducerPool producers;
     private final TenantCredential caller;
+    private volatile Consumer<CommitRequest> commitListener = _ -> {};
     private final List<Long> initialFenceIds;
     private final Map<Long, List<Long>> initialRequestFences;
 
@@ -98,8 +98,15 @@ public final class GroupWarehouse implements Warehouse {
         this.operations = shared.operations;
         this.producers = shared.producers;
         this.caller = caller;
+        this.commitListener = shared.commitListener;
         this.initialFenceIds = DefinitionRequest.listFenceIds(catalog.getSnapshot(), caller.tenantName());
         this.initialRequestFences = catalog.getSnapshot().getRequestFencesByTableId();
+    }
+
+    /** Passes the header of each record of later callers to {@code listener}, before the record is sent. */
+    @VisibleForTesting
+    public void setCommitListener(Consumer<CommitRequest> listener) {
+        commitListener = listener;
     }
 
     @Override
@@ -226,50 +233,17 @@ public final class GroupWarehouse implements Warehouse {
     }
 
     @Override
-    public CompletableFuture<Void> write(TableDefinition table, RowBatch rows, @Nullable RequestId clientRequestId) {
-        return changeRows(table, clientRequestId, () -> {
-            SortedMap<Integer, byte[]> rowsByShard = encodeRows(table, rows);
-            if (clientRequestId != null) {
-                return batchRouter.writeBatch(table, rowsByShard, clientRequestId, true);
-            }
-            RequestId requestId = producers.acquireRequestId();
-            return batchRouter
-                    .writeBatch(table, rowsByShard, requestId, false)
-                    .whenComplete((_, _) -> producers.releaseRequestId(requestId));
-        });
-    }
-
-    private SortedMap<Integer, byte[]> encodeRows(TableDefinition table, RowBatch rows) {
-        return BatchCodec.encodeByShard(
-                rows, catalog.getSnapshot().getActiveTable(table).keyCodec(), table.shardCount());
-    }
-
-    @Override
-    public CompletableFuture<CommitOutcome> commitRows(
-            TableDefinition table, RowBatch rows, RequestId requestId, CommitRecord header) {
-        return changeRows(
-                table,
-                null,
-                () -> batchRouter.commitRecord(
-                        table,
-                        completeHeader(requestId, header),
-                        BatchRouter.createTableWrite(
-                                table, rows.rowCount() == 0 ? Collections.emptySortedMap() : encodeRows(table, rows)),
-                        true));
-    }
-
-    @Override
-    public CompletableFuture<CommitOutcome> commitHeader(RequestId requestId, CommitRecord header) {
+    public CompletableFuture<CommitOutcome> commitRecord(
+            List<TableRows> writes, @Nullable RequestId requestId, CommitRequest header) {
+        commitListener.accept(header);
         caller.checkToken(catalog.getSnapshot());
-        return batchRouter.commitHeader(completeHeader(requestId, header));
-    }
-
-    private CommitRecord completeHeader(RequestId requestId, CommitRecord header) {
-        return header.toBuilder()
-                .setTenantName(caller.tenantName())
-                .setTenantId(caller.tenantId())
-                .mergeRequest(CommitRecords.createIdentity(requestId).build())
-                .build();
+        Supplier<CompletableFuture<CommitOutcome>> commit =
+                () -> batchRouter.commitRecord(caller, writes, requestId, header);
+        for (TableRows write : writes) {
+            Supplier<CompletableFuture<CommitOutcome>> innerCommit = commit;
+            commit = () -> changeRows(write.table(), null, innerCommit);
+        }
+        return commit.get();
     }
 
     @Override
