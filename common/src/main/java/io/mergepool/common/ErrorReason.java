@@ -15,6 +15,8 @@ public enum ErrorReason {
     NOT_NULL_VIOLATION,
     /** The leader has refused a statement's record because of a change since its snapshot. Evaluate the statement again. */
     CONFLICT,
+    /** The leader has refused a begin record, because one of its shards has an open one. */
+    BULK_COMMIT_IN_PROGRESS,
     /** An owner no longer has, or never had, a shard's state at the commit position of a query. */
     POSITION_UNAVAILABLE,
     /** A query has waited the whole request timeout for the log of its shards. */

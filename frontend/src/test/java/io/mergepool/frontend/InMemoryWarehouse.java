@@ -19,6 +19,9 @@ import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.protocol.TableAlteration;
+import io.mergepool.query.ChangeSet;
+import io.mergepool.query.RecordChangeSet;
+import io.mergepool.query.Session;
 import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.TableRows;
@@ -310,6 +313,11 @@ final class InMemoryWarehouse implements Warehouse {
                 || request.getKeyRangesList().stream()
                         .anyMatch(range -> order.compare(range.getStart(), key) <= 0
                                 && (range.getEnd().isEmpty() || order.compare(key, range.getEnd()) < 0));
+    }
+
+    @Override
+    public ChangeSet createBulkChangeSet(Session session, Runnable cancellationCheck) {
+        return new RecordChangeSet(session);
     }
 
     @Override

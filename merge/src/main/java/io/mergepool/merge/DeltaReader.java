@@ -131,7 +131,7 @@ final class DeltaReader {
         byte[] data = RemoteFile.awaitData(read.data, read.file.getSizeBytes());
         parsedFiles.addLast(data);
         List<EncodedBatch> batches = DeltaFile.readBlocks(data, Math.toIntExact(read.file.getSizeBytes()));
-        long firstSequence = DeltaFile.getFirstSequence(data);
+        long firstSequence = read.file.getIsStaged() ? read.file.getMinSequence() : DeltaFile.getFirstSequence(data);
         Deque<Block> fileBlocks = new ArrayDeque<>();
         long rowCount = 0;
         for (EncodedBatch batch : batches) {

@@ -52,6 +52,7 @@ final class DeltaSorter {
 
     DeltaSorter(
             DeltaReader reader,
+            KeySorter sorter,
             BaseFileLayout layout,
             ColumnDictionaries dictionaries,
             PageScratch scratch,
@@ -64,7 +65,7 @@ final class DeltaSorter {
         this.window = new Window(layout, dictionaries);
         this.dictionaries = dictionaries;
         this.scratch = scratch;
-        this.sorter = new KeySorter(layout);
+        this.sorter = sorter;
         this.targetPageBytes = Math.clamp(targetFileBytes / 2, 1, MAX_PAGE_BYTES);
     }
 

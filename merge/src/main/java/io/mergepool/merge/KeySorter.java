@@ -6,7 +6,9 @@ import io.mergepool.format.encoding.Bytes;
 import io.mergepool.format.parquet.BaseFileLayout;
 import io.mergepool.format.vector.ColumnBuffer;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalInt;
 
 /**
  * Orders a window's rows by key and selects the newest version of each key.
@@ -44,7 +46,11 @@ final class KeySorter {
     /** A radix sort entry holds the row in this many low bits, and the sorted bits above them. */
     private int rowBits;
 
-    KeySorter(BaseFileLayout layout) {
+    /** Present if that column, and not the sequence alone, decides which row of a key is the newest. */
+    private final OptionalInt versionColumnIndex;
+
+    KeySorter(BaseFileLayout layout, OptionalInt versionColumnIndex) {
+        this.versionColumnIndex = versionColumnIndex;
         keyTypes = layout.keyColumnIndexes().stream().map(layout::getType).toArray(ColumnType[]::new);
         denseKeys = new DenseKeySelector(layout.createKeyCodec().getFixedLength() > 0);
     }
@@ -68,7 +74,7 @@ final class KeySorter {
             scatteredWords = new long[order.length];
             duplicateFlags = new byte[order.length];
         }
-        int denseKeyCount = isSorted ? -1 : denseKeys.selectNewestRows(window, order);
+        int denseKeyCount = isSorted || versionColumnIndex.isPresent() ? -1 : denseKeys.selectNewestRows(window, order);
         wasDense = denseKeyCount >= 0;
         if (wasDense) {
             return denseKeyCount;
@@ -89,9 +95,32 @@ final class KeySorter {
             sortRange(
                     range[pendingLength], range[pendingLength + 1], range[pendingLength + 2], range[pendingLength + 3]);
         }
+        if (versionColumnIndex.isPresent()) {
+            return removeLateRows(window);
+        }
         // A loop of its own, whose cache misses overlap.
         loadLongWords(0, rowCount, window.getSequences());
         return removeSupersededRows(rowCount);
+    }
+
+    private int removeLateRows(Window window) {
+        ColumnBuffer column = new ColumnBuffer();
+        window.loadColumn(versionColumnIndex.getAsInt(), column);
+        long[] versions = column.getValues();
+        long[] deletedFlags = window.getDeletedFlags();
+        long[] sequences = window.getSequences();
+        Comparator<Integer> rowOrder = Comparator.<Integer>comparingLong(rowIndex -> versions[rowIndex])
+                .thenComparingLong(rowIndex -> deletedFlags[rowIndex])
+                .thenComparingLong(rowIndex -> sequences[rowIndex]);
+        int keyCount = 0;
+        for (int index = 0; index < window.getRowCount(); index++) {
+            if (duplicateFlags[index] == 0) {
+                order[keyCount++] = order[index];
+            } else if (rowOrder.compare(order[index], order[keyCount - 1]) > 0) {
+                order[keyCount - 1] = order[index];
+            }
+        }
+        return keyCount;
     }
 
     /** After an unsorted {@link #selectNewestRows}, sets each selected row's element to how many rows had its key. */

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.OptionalInt;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -141,6 +142,15 @@ public final class Merger {
         }
     }
 
+    private KeySorter createKeySorter() {
+        return new KeySorter(
+                layout,
+                specification.getOrdersByVersion()
+                        ? OptionalInt.of(
+                                specification.getSchema().getVersioning().getColumnIndex())
+                        : OptionalInt.empty());
+    }
+
     /** Large output files leave less memory for runs. */
     private long getMaxRunMemoryBytes() {
         return MAX_RUN_MEMORY_BYTES - Math.clamp(targetFileBytes - DEFAULT_TARGET_FILE_BYTES, 0, 64 << 20);
@@ -166,7 +176,7 @@ public final class Merger {
                 .sorted(Comparator.comparingLong(FileMetadata::getMinSequence))
                 .toList();
         DeltaReader reader = new DeltaReader(deltas, schema.getColumnTypes(), environment);
-        DeltaSorter sorter = new DeltaSorter(reader, layout, dictionaries, scratch, targetFileBytes);
+        DeltaSorter sorter = new DeltaSorter(reader, createKeySorter(), layout, dictionaries, scratch, targetFileBytes);
         for (Window rows = sorter.loadRun(); rows != null; rows = sorter.loadRun()) {
             if (!reportProgress(rows.getRowCount())) {
                 return false;
@@ -195,7 +205,7 @@ public final class Merger {
      * Returns false, and changes nothing, if there are too many ranges.
      */
     private boolean writeWholeJob(Window window, OutputFiles outputs) {
-        KeySorter sorter = new KeySorter(layout);
+        KeySorter sorter = createKeySorter();
         int keyCount = sorter.selectNewestRows(window, false);
         int[] selection = sorter.getSelection();
         long[] versionCounts = new long[window.getRowCount()];
@@ -249,7 +259,7 @@ public final class Merger {
         // The loader drops each input, with its memory, after its last row.
         inputs.clear();
         Window window = new Window(layout, dictionaries);
-        KeySorter sorter = new KeySorter(layout);
+        KeySorter sorter = createKeySorter();
         byte[] nextKey = loader.getNextKey();
         // The remainder of a partition that has filled a file is not mixed with the next partition.
         boolean isInLargePartition = false;

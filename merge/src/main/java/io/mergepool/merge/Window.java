@@ -180,7 +180,7 @@ final class Window {
         return valueColumn;
     }
 
-    private void loadColumn(int columnIndex, ColumnBuffer buffer) {
+    void loadColumn(int columnIndex, ColumnBuffer buffer) {
         buffer.reset(selectDictionary(columnIndex));
         for (List<? extends RowSlice> group : Lists.partition(slices, PREFETCHED_SLICE_COUNT)) {
             for (RowSlice slice : group) {

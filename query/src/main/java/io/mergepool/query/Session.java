@@ -33,8 +33,9 @@ public record Session(
     /** This much of a message leaves the direct memory at once. */
     private static final long FLOW_CONTROL_WINDOW_BYTES = 1 << 20;
 
-    public ChangeSet createChangeSet() {
-        return new RecordChangeSet(this);
+    /** @param cancellationCheck throws a MergepoolException to end a wait for the store or the pool */
+    public ChangeSet createChangeSet(Runnable cancellationCheck) {
+        return new SpillingChangeSet(this, cancellationCheck);
     }
 
     /** Commits {@code rows} as a blind write. */

@@ -77,6 +77,9 @@ public interface TableChanges {
                 .thenRun(() -> {});
     }
 
+    /** Returns a change set of any size, whose rows the pool sorts. See {@link Session#createChangeSet}. */
+    ChangeSet createBulkChangeSet(Session session, Runnable cancellationCheck);
+
     /** Sends {@code writes}, which are of distinct tables, in one record. The contract is that of {@link ChangeSet#commitChanges}. */
     CompletableFuture<CommitOutcome> commitRecord(
             List<TableRows> writes, @Nullable RequestId requestId, CommitRequest header);

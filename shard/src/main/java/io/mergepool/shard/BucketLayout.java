@@ -51,6 +51,11 @@ public final class BucketLayout {
         return addHash("groups/" + groupName + "/statements/");
     }
 
+    /** A staged file's key is this prefix, its coordinator's node id, a slash and a unique name. */
+    public static String getStagingPrefix(String groupName) {
+        return addHash("groups/" + groupName + "/staged/");
+    }
+
     public static String getStreamPrefix(String groupName, int streamIndex) {
         return addHash("groups/" + groupName + "/wal/" + streamIndex + "/");
     }

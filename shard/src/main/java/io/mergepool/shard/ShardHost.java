@@ -20,6 +20,7 @@ import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardBacklogSizes;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.SyntheticJobs;
+import io.mergepool.shard.bulk.BulkCommit;
 import io.mergepool.shard.catalog.TenantCatalogs;
 import io.mergepool.shard.compaction.ShardCompaction;
 import io.mergepool.shard.ledger.RequestOutcome;
@@ -118,6 +119,9 @@ public interface ShardHost {
      */
     CompletableFuture<CommitOutcome> commitRecord(
             int streamIndex, CommitRequest request, CommitSender.RetryCheck retryCheck);
+
+    /** Returns a bulk commit without rows, which the caller closes. */
+    BulkCommit createBulkCommit(int streamIndex, String tenantName);
 
     /** Asks the leader of a stream for a value of its deduplication index. Returns -1 if there is none. */
     CompletableFuture<Long> queryIndex(int streamIndex, IndexQuery query);

@@ -24,6 +24,7 @@ import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardBacklogSizes;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.SyntheticJobs;
+import io.mergepool.shard.bulk.BulkCommit;
 import io.mergepool.shard.catalog.TenantCatalogs;
 import io.mergepool.shard.compaction.ShardCompaction;
 import io.mergepool.shard.ledger.LedgerStates;
@@ -49,6 +50,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -68,6 +70,7 @@ public final class StorageShardHost implements ShardHost {
     /** Calls other than writes, which fail if the host ends first. */
     private final Map<Long, CompletableFuture<?>> pendingCalls = new LinkedHashMap<>();
 
+    private final AtomicLong lastBulkNumber = new AtomicLong();
     private volatile NodeStatus status;
     private long lastCallNumber;
     private boolean isStopping;
@@ -287,6 +290,12 @@ public final class StorageShardHost implements ShardHost {
     public CompletableFuture<CommitOutcome> commitRecord(
             int streamIndex, CommitRequest request, CommitSender.RetryCheck retryCheck) {
         return shards.log.commitRecord(streamIndex, request, retryCheck);
+    }
+
+    @Override
+    public BulkCommit createBulkCommit(int streamIndex, String tenantName) {
+        return new BulkCommit(
+                context, this::callAsync, shards.log, streamIndex, tenantName, lastBulkNumber.incrementAndGet());
     }
 
     @Override

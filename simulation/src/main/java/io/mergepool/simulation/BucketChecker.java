@@ -39,6 +39,9 @@ final class BucketChecker implements SimulatedBucket.Listener {
         Manifest manifest = Manifest.getDefaultInstance();
         /** The copy that never compacts: a replay of every delta file that entered the manifest. */
         final Map<Long, TestTable.Row> rows = new TreeMap<>();
+
+        /** What the next bulk commit changes in rows. */
+        final List<Map.Entry<Long, Optional<TestTable.Row>>> expectedBulkChanges = new ArrayList<>();
         /** The ids that each drop deletes when the ledger first has its request, by request hash. */
         final Map<Long, Predicate<Long>> expectedDrops = new TreeMap<>();
     }
@@ -86,6 +89,13 @@ final class BucketChecker implements SimulatedBucket.Listener {
                             return name.startsWith(prefix)
                                     && BucketLayout.parseEpoch(prefix, name) < manifest.getEpoch();
                         });
+    }
+
+    void expectBulkChanges(ShardId shard, List<Map.Entry<Long, Optional<TestTable.Row>>> changes) {
+        historiesByKey
+                .computeIfAbsent(BucketLayout.getManifestKey(shard), _ -> new ShardHistory())
+                .expectedBulkChanges
+                .addAll(changes);
     }
 
     boolean isRevoked(String nodeId) {
@@ -161,6 +171,7 @@ final class BucketChecker implements SimulatedBucket.Listener {
         List<FileMetadata> added = new ArrayList<>(manifest.getFilesList());
         added.removeAll(history.manifest.getFilesList());
         long flushedSequence = history.manifest.getFlushedSequence();
+        List<FileMetadata> bulkFiles = history.manifest.getBulk().getSortedFilesList();
         LedgerStates.listRunNames(history.manifest.getLedger()).forEach(liveNames::remove);
         for (String name : LedgerStates.listRunNames(manifest.getLedger())) {
             liveNames.add(name);
@@ -210,6 +221,10 @@ final class BucketChecker implements SimulatedBucket.Listener {
                     && added.stream()
                             .anyMatch(other -> other.getKind() == FileKind.DELTA
                                     && other.getMinSequence() <= file.getMinSequence()));
+            if (added.removeAll(bulkFiles)) {
+                TestTable.applyChanges(history.rows, history.expectedBulkChanges);
+                history.expectedBulkChanges.clear();
+            }
             installCount += cluster.attemptChecker.checkInstalls(removed, added);
             checkFiles(history, FileMetadata.getDefaultInstance());
             if (manifest.hasVisibility()) {

@@ -18,6 +18,8 @@ import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.TableAlteration;
+import io.mergepool.query.ChangeSet;
+import io.mergepool.query.Session;
 import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.TableRows;
@@ -221,6 +223,11 @@ record SimulatedWarehouse(SimulatedCluster cluster, Coroutine coroutine, Supplie
 
     private static UnsupportedOperationException createUnsupportedError() {
         return new UnsupportedOperationException("The simulation has no catalog");
+    }
+
+    @Override
+    public ChangeSet createBulkChangeSet(Session session, Runnable cancellationCheck) {
+        throw createUnsupportedError();
     }
 
     @Override

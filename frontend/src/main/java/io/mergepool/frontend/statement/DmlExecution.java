@@ -104,7 +104,7 @@ public final class DmlExecution {
         statement.startEvaluation();
         Duration startTime = stopwatch.elapsed();
         ReadTracker reads = new ReadTracker(policy.isAsOfSnapshot() ? plan.table() : null);
-        try (ChangeSet changes = session.createChangeSet()) {
+        try (ChangeSet changes = session.createChangeSet(statement::checkNotCancelled)) {
             long rowCount = new ChangeEvaluator(session, statement, reads, changes).evaluatePlan(plan);
             CommitRequest.Builder request = CommitRequest.newBuilder();
             request.getRecordBuilder().getOutcomeBuilder().setRowCount(rowCount);

@@ -20,6 +20,8 @@ import io.mergepool.protocol.ShardBatch;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.ShardOperation;
 import io.mergepool.protocol.TableWrite;
+import io.mergepool.query.ChangeSet;
+import io.mergepool.query.Session;
 import io.mergepool.query.StaleNameException;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.TableRows;
@@ -107,7 +109,20 @@ public final class BatchRouter {
                                 : batch.toBuilder().mergeFrom(batchHeader).build());
             }
         }
+        header.getWritesList().stream()
+                .filter(other -> other.getTableId() == table.tableId())
+                .flatMap(other -> other.getBatchesList().stream())
+                .filter(ShardBatch::hasBulk)
+                .forEach(write::addBatches);
         return write.build();
+    }
+
+    ChangeSet createBulkChangeSet(Session session, Runnable cancellationCheck) {
+        return new BulkChangeSet(
+                session,
+                cancellationCheck,
+                host.createBulkCommit(getTenant(session.tenantName()).getHomeStreamIndex(), session.tenantName()),
+                table -> catalog.getSnapshot().getActiveTable(table).keyCodec());
     }
 
     /** Completes when the record is durable. After any error but UNAVAILABLE, this call has stored none of it. */

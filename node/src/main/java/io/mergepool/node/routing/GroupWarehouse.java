@@ -27,6 +27,8 @@ import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardOperation;
 import io.mergepool.protocol.ShardResult;
 import io.mergepool.protocol.TableAlteration;
+import io.mergepool.query.ChangeSet;
+import io.mergepool.query.Session;
 import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.StaleNameException;
 import io.mergepool.query.TableDefinition;
@@ -230,6 +232,11 @@ public final class GroupWarehouse implements Warehouse {
     @Override
     public List<TableDefinition> listTables(String tenantName) {
         return checkLookup(tables.listTables(tenantName));
+    }
+
+    @Override
+    public ChangeSet createBulkChangeSet(Session session, Runnable cancellationCheck) {
+        return batchRouter.createBulkChangeSet(session, cancellationCheck);
     }
 
     @Override

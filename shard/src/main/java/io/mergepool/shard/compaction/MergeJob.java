@@ -109,8 +109,12 @@ public final class MergeJob {
         this.inputs = plan.inputs();
     }
 
+    boolean isBulkSort() {
+        return trigger == MergePolicy.Trigger.BULK_COMMIT;
+    }
+
     boolean isDeltaMerge() {
-        return inputs.getFirst().getKind() == FileKind.DELTA;
+        return !isBulkSort() && inputs.getFirst().getKind() == FileKind.DELTA;
     }
 
     /** Returns whether this is a delta merge whose inputs no attempt has fixed yet. */

@@ -162,7 +162,9 @@ public final class MergePlanner {
 
     private long countJobs(boolean isDeltaMerge) {
         return jobs.getJobs().stream()
-                .filter(job -> job.isDeltaMerge() == isDeltaMerge && job.state != JobStatus.State.QUARANTINED)
+                .filter(job -> !job.isBulkSort()
+                        && job.isDeltaMerge() == isDeltaMerge
+                        && job.state != JobStatus.State.QUARANTINED)
                 .count();
     }
 
@@ -181,7 +183,7 @@ public final class MergePlanner {
         List<FileMetadata> damagedInputs = job.inputs.stream()
                 .filter(input -> job.failureCause.contains(input.getName()))
                 .toList();
-        if (!damagedInputs.isEmpty() && damagedInputs.size() < job.inputs.size()) {
+        if (!job.isBulkSort() && !damagedInputs.isEmpty() && damagedInputs.size() < job.inputs.size()) {
             job.inputs = damagedInputs;
             job.checkpoint = Checkpoint.getDefaultInstance();
             job.specification = createPolicy().createSpecification(shard.getManifest(), job.trigger, damagedInputs);

@@ -30,6 +30,8 @@ final class MergePolicy {
         RUN_COUNT,
         IDLE,
         MISSING_INDEX,
+        /** The inputs are the staged rows of a bulk commit, and not live files. */
+        BULK_COMMIT,
         DROPPED_PARTITION
     }
 
@@ -365,6 +367,8 @@ final class MergePolicy {
                 .setTargetFileBytes(configuration.targetFileBytes())
                 .addAllSplitKeys(splitKeys)
                 .setMaySpanRanges(maySpanRanges)
+                .setOrdersByVersion(
+                        trigger == Trigger.BULK_COMMIT && manifest.getSchema().hasVersioning())
                 .setMinPartitionFileBytes(configuration.minPartitionFileBytes())
                 .build();
     }

@@ -12,6 +12,7 @@ import io.mergepool.protocol.JobStatus;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ReportAttemptResponse;
 import io.mergepool.shard.HostContext;
+import io.mergepool.shard.bulk.BulkManifests;
 import io.mergepool.shard.ownership.OwnedShard;
 import io.mergepool.storage.PreparedInstall;
 import java.time.Duration;
@@ -48,7 +49,7 @@ final class ResultInstaller {
                     job, "the result covers %d of %d input rows".formatted(result.getInputRowCount(), inputRowCount));
             return JobDirectory.rejectReport(job.failureCause);
         }
-        Optional<String> conflict = findManifestConflict(job, result);
+        Optional<String> conflict = job.isBulkSort() ? Optional.empty() : findManifestConflict(job, result);
         if (conflict.isPresent()) {
             LOGGER.warn("Rejected {}: {}", jobs.describeJob(job), conflict.get());
             jobs.removeJob(job);
@@ -116,6 +117,14 @@ final class ResultInstaller {
                         .setIsSinglePartition(isSinglePartition)
                         .build())
                 .toList();
+        if (job.isBulkSort()) {
+            shard.getManifestWriter()
+                    .editManifest(manifest -> BulkManifests.recordSortedFiles(manifest, outputs), () -> {
+                        jobs.removeJob(job);
+                        shard.getCollector().requestSweep();
+                    });
+            return;
+        }
         if (!shard.isLoaded()) {
             // The table holds none of the files. The next open computes their visibility.
             shard.getManifestWriter().editManifest(manifest -> replaceFiles(manifest, inputs, outputs, runId), () -> {

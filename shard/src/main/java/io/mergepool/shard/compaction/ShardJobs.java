@@ -140,6 +140,19 @@ public final class ShardJobs {
         queueJob(job);
     }
 
+    /** Adds the job that sorts the rows of the manifest's reservation. */
+    public void addBulkJob(List<FileMetadata> deltaFiles) {
+        addJob(new MergePolicy.Plan(MergePolicy.Trigger.BULK_COMMIT, deltaFiles));
+    }
+
+    public Optional<MergeJob> findBulkJob() {
+        return jobs.values().stream().filter(MergeJob::isBulkSort).findFirst();
+    }
+
+    public void removeBulkJob() {
+        findBulkJob().ifPresent(this::removeJob);
+    }
+
     private void queueJob(MergeJob job) {
         job.state = JobStatus.State.QUEUED;
         job.runningAttempt = null;
@@ -153,7 +166,7 @@ public final class ShardJobs {
      */
     private double computeUrgency(MergeJob job) {
         double deltaUrgency = backlog.getFraction();
-        if (job.isDeltaMerge()) {
+        if (job.isDeltaMerge() || job.isBulkSort()) {
             return deltaUrgency;
         }
         double runUrgency = context.hasElapsed(job.creationNanos, MAX_RUN_MERGE_WAIT)

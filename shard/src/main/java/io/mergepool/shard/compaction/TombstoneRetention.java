@@ -3,6 +3,7 @@ package io.mergepool.shard.compaction;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.SequenceExpiry;
+import io.mergepool.shard.bulk.BulkManifests;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
@@ -18,7 +19,11 @@ public final class TombstoneRetention {
 
     /** Returns the lowest sequence of a tombstone that must be kept even if it hides no row. */
     static long getRetainedSequence(Manifest manifest) {
-        return manifest.getSchema().hasVersioning() ? manifest.getExpiredSequence() + 1 : Long.MAX_VALUE;
+        return Math.min(
+                manifest.getSchema().hasVersioning() ? manifest.getExpiredSequence() + 1 : Long.MAX_VALUE,
+                SafetyRule.RESERVATION_RETAINS_LATER_TOMBSTONES.isEnforced()
+                        ? BulkManifests.getFirstReservedSequence(manifest)
+                        : Long.MAX_VALUE);
     }
 
     /**

@@ -38,6 +38,7 @@ public final class GroupCollector {
     private final GroupLeases membership;
     private final Version1LogRecovery recovery;
     private final GroupLog log;
+    private final StagedFileCollector stagedFiles;
     private final String markerPrefix;
     private final Map<String, Long> logDeletionNanosByNodeId = new HashMap<>();
     private final Map<String, Set<ShardId>> loggedShardsByNodeId = new HashMap<>();
@@ -51,6 +52,7 @@ public final class GroupCollector {
         this.membership = membership;
         this.recovery = recovery;
         this.log = log;
+        this.stagedFiles = new StagedFileCollector(context, membership);
         this.lastLeaderCheckNanos = context.loop.getNanoTime();
         this.markerPrefix = BucketLayout.getDropMarkerPrefix(context.configuration.groupName());
     }
@@ -76,7 +78,8 @@ public final class GroupCollector {
                 lastLeaderCheckNanos = context.loop.getNanoTime();
                 log.checkLeaders();
             }
-            List<CompletableFuture<Void>> passes = new ArrayList<>(List.of(collectDroppedShards()));
+            List<CompletableFuture<Void>> passes =
+                    new ArrayList<>(List.of(collectDroppedShards(), stagedFiles.collectIfDue()));
             List.copyOf(membership.getRevokedLeases()).stream()
                     .filter(lease -> !lease.getNode().getUsesGroupLog())
                     .forEach(lease -> passes.add(collectLog(lease)));

@@ -93,6 +93,8 @@ public final class ShardCollector {
                 .filter(name ->
                         !shard.getFlusher().isUploading(name) || SafetyRule.SWEEP_SKIPS_FLUSHES_IN_PROGRESS.isRemoved())
                 .filter(name -> !shard.getCheckpointer().isInUse(name))
+                .filter(name ->
+                        !shard.getBulkSorter().isInUse(name) || SafetyRule.SWEEP_SKIPS_FILES_OF_RESERVATION.isRemoved())
                 .filter(name -> !shard.getLedger().isRunInUse(name) || SafetyRule.SWEEP_SKIPS_LEDGER_RUNS.isRemoved())
                 .filter(name ->
                         BucketLayout.parseEpoch(filePrefix, name) >= firstEpoch || previousEpochPins.checkOpen())

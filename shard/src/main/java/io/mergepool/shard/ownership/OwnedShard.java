@@ -10,6 +10,8 @@ import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
+import io.mergepool.shard.bulk.BulkApplier;
+import io.mergepool.shard.bulk.BulkSorter;
 import io.mergepool.shard.compaction.KeyRanges;
 import io.mergepool.shard.compaction.ShardJobs;
 import io.mergepool.shard.compaction.VisibilityCheckpointer;
@@ -65,6 +67,8 @@ public final class OwnedShard {
     private final RequestLedger ledger;
     private final ShardWriter writer;
     private final LogApplier applier;
+    private final BulkApplier bulkApplier;
+    private final BulkSorter bulkSorter;
     private final ShardLog log;
     private final MutationSequencer mutationSequencer;
     private final ShardFlusher flusher;
@@ -103,7 +107,9 @@ public final class OwnedShard {
                 LedgerStates.fromManifest(claimed.manifest()));
         this.writer = new ShardWriter(context, this);
         this.applier = new LogApplier(context, this);
-        this.log = shardSet.log.createShardLog(claimed.manifest(), applier, this::handleDamage);
+        this.bulkApplier = new BulkApplier(context, this, applier);
+        this.bulkSorter = new BulkSorter(context, this, shardSet.log);
+        this.log = shardSet.log.createShardLog(claimed.manifest(), bulkApplier, this::handleDamage);
         this.ledgerCheckpoints = new LedgerCheckpointSchedule(context, this);
         this.mutationSequencer = new MutationSequencer(context, this, writer, ledgerCheckpoints);
         this.flusher = new ShardFlusher(context, this, shardSet.flushPolicy);
@@ -162,6 +168,10 @@ public final class OwnedShard {
 
     public LogApplier getApplier() {
         return applier;
+    }
+
+    public BulkSorter getBulkSorter() {
+        return bulkSorter;
     }
 
     public ShardLog getLog() {
@@ -289,6 +299,7 @@ public final class OwnedShard {
     void handleTick() {
         retention.handleTick();
         jobs.handleTick();
+        bulkSorter.handleTick();
         keySearches.handleTick();
         ledgerCheckpoints.handleTick();
         checkpointer.handleTick();
@@ -336,7 +347,7 @@ public final class OwnedShard {
                 .thenCompose(_ -> getManifest().getLog().getStreamIndex() == homeStreamIndex
                         ? CompletableFuture.completedFuture(null)
                         : joinHomeStream().thenCompose(_ -> replayLog()))
-                .thenCompose(_ -> context.continueOnLoop(applier.startHistory()))
+                .thenCompose(_ -> context.continueOnLoop(bulkApplier.callWhenIdle(applier::startHistory)))
                 .thenRun(() -> {
                     checkNotStopped();
                     hasReplayedLog = true;
@@ -383,7 +394,15 @@ public final class OwnedShard {
     private void detachFromLog() {
         MergepoolException error = context.createNotOwnerError(id);
         log.detachShard(error);
+        bulkApplier.stopApplying(error);
         applier.discardUncheckedDeliveries(error);
+    }
+
+    /** Releases the shard at once, and then claims it again. */
+    public void reopenShard() {
+        var _ = releaseShard();
+        // After a failure, placement opens it.
+        var _ = shardSet.acquireShard(id, streamIndex);
     }
 
     /** The graceful move. Direct appends continue, and reach the next owner. */

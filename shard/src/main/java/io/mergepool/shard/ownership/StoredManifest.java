@@ -206,6 +206,7 @@ public record StoredManifest(Manifest manifest, String etag, StoredManifestVersi
                     .clearSchema()
                     .clearFiles()
                     .clearVisibility()
+                    .clearBulk()
                     .clearLedger()
                     .clearProducers()
                     .clearExpiredProducerHashes();

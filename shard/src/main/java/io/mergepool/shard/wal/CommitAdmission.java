@@ -7,6 +7,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ErrorReason;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
+import io.mergepool.protocol.BulkStep;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRefusal;
 import io.mergepool.protocol.DemandAnswer;
@@ -49,6 +50,7 @@ final class CommitAdmission {
     private final CreditPolicy credits;
     private final WaitingCommits waitingCommits;
     private final OwnerDemands demands;
+    private final OpenBulkCommits bulkCommits;
     private final ConflictDetector conflicts;
     private final StatementPriorities priorities;
     private long lastDemandId;
@@ -70,6 +72,7 @@ final class CommitAdmission {
         this.waitingCommits =
                 new WaitingCommits(term.host.configuration.backlogBound().maxBytes() / 4);
         this.demands = demands;
+        this.bulkCommits = new OpenBulkCommits(shards);
         long conflictBytes = Math.clamp(
                 term.host.configuration.backlogBound().maxBytes() / 16, MIN_CONFLICT_BYTES, MAX_CONFLICT_BYTES);
         this.conflicts = new ConflictDetector(pipeline.getOpenSlot(), conflictBytes);
@@ -103,7 +106,7 @@ final class CommitAdmission {
             refuseCommit(commit, createRepeatError("its deadline has passed"));
             return;
         }
-        if (!checkConflicts(commit)) {
+        if (!checkBulkStep(commit) || !checkConflicts(commit)) {
             return;
         }
         CreditPolicy.Claim claim = credits.startClaim();
@@ -120,7 +123,9 @@ final class CommitAdmission {
             boolean isClosed =
                     shard != null && !shard.isOpen && SafetyRule.CLOSED_SHARD_GETS_NO_BLIND_WRITE.isEnforced();
             commit.hasMetClosedShard |= isClosed;
-            if (shard == null || isClosed || !(batch.hasGrant() || claim.tryAddBatch(shard, batch.rows))) {
+            if (shard == null
+                    || isClosed
+                    || !(batch.rows.hasBulk() || batch.hasGrant() || claim.tryAddBatch(shard, batch.rows))) {
                 commit.blockedBatches.add(batch);
             }
         }
@@ -208,6 +213,20 @@ final class CommitAdmission {
                 error -> refuseCommit(commit, error));
     }
 
+    /** Returns false if {@code commit} repeats an open begin record, or is refused. */
+    private boolean checkBulkStep(PendingCommit commit) {
+        Optional<CommitOutcome> outcome = bulkCommits.findBeginOutcome(commit);
+        if (outcome.isPresent()) {
+            waitingCommits.removeCommit(commit);
+            pipeline.runAfterCommit(
+                    () -> answerCommit(commit, LogResponse.newBuilder().setOutcome(outcome.get())));
+            return false;
+        }
+        Optional<MergepoolException> refusal = bulkCommits.findRefusal(commit);
+        refusal.ifPresent(error -> refuseCommit(commit, error));
+        return refusal.isEmpty();
+    }
+
     /** Returns false if {@code commit} waits for another statement, or is refused. */
     private boolean checkConflicts(PendingCommit commit) {
         StatementKeys keys = commit.statementKeys;
@@ -283,16 +302,27 @@ final class CommitAdmission {
         if (commit.request.getCommit().hasCatalogEdit()) {
             catalog.prepareSlot();
         }
-        conflicts.recordCommit(commit, pipeline.getOpenSlot());
-        releasePriority(commit);
+        Optional<BulkStep> bulkStep = OpenBulkCommits.findStep(commit);
+        if (bulkStep.isPresent()) {
+            pipeline.finishSlot();
+            bulkCommits.recordStep(commit, bulkStep.get(), pipeline.getOpenSlot());
+        }
+        if (bulkStep.isEmpty() || bulkStep.get().hasCommittedBeginSlot()) {
+            conflicts.recordCommit(commit, pipeline.getOpenSlot());
+            releasePriority(commit);
+        }
         if (commit.record.hasRequest()) {
             pipeline.addRecord(commit.repeatCheck.createLoggedRecord(), commit.mayUseReserve());
         }
         commit.catalogChange.ifPresent(change ->
                 catalog.logChange(commit.request.getCommit().getCatalogEdit(), change, commit.mayUseReserve()));
         addEntries(commit, commit.batches, claim);
+        if (bulkStep.isPresent()) {
+            pipeline.finishSlot();
+        }
+        CommitOutcome outcome = bulkCommits.findBeginOutcome(commit).orElse(commit.record.getOutcome());
         pipeline.runAfterCommit(
-                () -> answerCommit(commit, LogResponse.newBuilder().setOutcome(commit.record.getOutcome())));
+                () -> answerCommit(commit, LogResponse.newBuilder().setOutcome(outcome)));
     }
 
     private void addEntries(PendingCommit commit, List<PendingCommit.Batch> batches, CreditPolicy.Claim claim) {
@@ -303,7 +333,12 @@ final class CommitAdmission {
             if (commit.record.hasRequest() && !shard.hasNoLegacyRequests) {
                 builder.setLegacyRequest(legacyRequest);
             }
-            commit.findSnapshot(batch).ifPresent(builder::setSnapshot);
+
+            if (batch.rows.hasBulk()) {
+                builder.setKind(LogEntry.Kind.BULK).setBulk(batch.rows.getBulk());
+            } else {
+                commit.findSnapshot(batch).ifPresent(builder::setSnapshot);
+            }
             LogEntry entry = builder.setRowCount(batch.rows.getRowCount())
                     .setRows(batch.rows.getRows())
                     .setExpandedBytes(batch.rows.getExpandedBytes())

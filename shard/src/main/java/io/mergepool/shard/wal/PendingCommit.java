@@ -114,7 +114,9 @@ final class PendingCommit {
         return readSet.getBlindWriteRule() == ReadSet.BlindWriteRule.REFUSE
                         || request.getWritesList().stream()
                                 .flatMap(write -> write.getBatchesList().stream())
-                                .allMatch(ShardBatch::hasSnapshotSequence)
+                                .allMatch(batch -> batch.hasSnapshotSequence()
+                                        || batch.getBulk().getBegin().hasSnapshot()
+                                        || batch.getBulk().hasCommittedBeginSlot())
                 ? readSet
                 : readSet.toBuilder().clearBlindWriteRule().build();
     }

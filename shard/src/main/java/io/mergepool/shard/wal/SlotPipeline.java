@@ -234,6 +234,14 @@ final class SlotPipeline {
         }
     }
 
+    /** Makes the next entry the first of its slot. */
+    void finishSlot() {
+        if (!openSlot.isEmpty()) {
+            sealSlot(isCheckpointDue());
+            advanceSlots();
+        }
+    }
+
     /** Runs {@code handler} when the next slot is committed. */
     void runAfterNextCommit(Runnable handler) {
         (sentSlots.isEmpty() ? openSlot : sentSlots.getFirst()).commitHandlers.add(handler);

@@ -33,7 +33,9 @@ record TableKeys(long tableId, @Nullable BitSet shardIndexes, long @Nullable [] 
     }
 
     static TableKeys selectWrittenKeys(TableWrite write) {
-        return selectRows(write, _ -> 0, ShardBatch::getRowCount);
+        return write.getBatchesList().stream().anyMatch(ShardBatch::hasBulk)
+                ? selectTable(write.getTableId())
+                : selectRows(write, _ -> 0, ShardBatch::getRowCount);
     }
 
     static TableKeys selectDeletedKeys(TableWrite write) {

@@ -87,6 +87,11 @@ public final class LogApplier implements ShardLog.Subscriber {
         publisher.handleManifestChange();
     }
 
+    /** Leaves {@code count} sequences unused. Every batch received so far must be published. */
+    public void skipSequences(long count) {
+        shard.executeSerially(() -> publisher.skipSequences(count));
+    }
+
     public long getLastWriteNanos() {
         return lastWriteNanos;
     }

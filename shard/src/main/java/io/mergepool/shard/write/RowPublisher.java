@@ -75,6 +75,11 @@ final class RowPublisher {
         return committedSequence;
     }
 
+    /** Serial executor only. */
+    synchronized void skipSequences(long count) {
+        committedSequence += count;
+    }
+
     /** Returns whether the table lacks committed rows. Serial executor only. */
     boolean hasFailed() {
         return tableError != null;

@@ -1,0 +1,172 @@
+package io.mergepool.node.routing;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Stopwatch;
+import io.grpc.Context;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatches;
+import io.mergepool.format.key.KeyCodec;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
+import io.mergepool.protocol.CommitOutcome;
+import io.mergepool.protocol.CommitRequest;
+import io.mergepool.protocol.RequestId;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.query.ChangeSet;
+import io.mergepool.query.Session;
+import io.mergepool.query.TableDefinition;
+import io.mergepool.query.TableRows;
+import io.mergepool.shard.bulk.BulkCommit;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Divides its rows among the shards and stages them for a {@link BulkCommit}, in bounded memory. */
+final class BulkChangeSet implements ChangeSet {
+    private static final class ShardBuffer {
+        final List<byte[]> blocks = new ArrayList<>();
+        long sizeBytes;
+    }
+
+    private record Upload(CompletableFuture<Void> completion, long sizeBytes) {}
+
+    private static final long SLICE_BYTES = 4L << 20;
+    private static final long MAX_BUFFERED_BYTES = 16L << 20;
+    private static final long MAX_UPLOADING_BYTES = 16L << 20;
+    private static final long CANCELLATION_CHECK_MILLIS = 100;
+
+    private final Session session;
+    private final Runnable cancellationCheck;
+    private final BulkCommit commit;
+    private final Function<TableDefinition, KeyCodec> getKeyCodec;
+    private final MemoryReservation memory;
+    private final Stopwatch stopwatch = Stopwatch.createStarted();
+    private final Map<Long, TableRows> emptyWritesByTableId = new LinkedHashMap<>();
+    private final Map<ShardId, ShardBuffer> buffers = new LinkedHashMap<>();
+    private final Deque<Upload> uploads = new ArrayDeque<>();
+    private long bufferedBytes;
+    private long uploadingBytes;
+
+    BulkChangeSet(
+            Session session,
+            Runnable cancellationCheck,
+            BulkCommit commit,
+            Function<TableDefinition, KeyCodec> getKeyCodec) {
+        this.session = session;
+        this.cancellationCheck = cancellationCheck;
+        this.commit = commit;
+        this.getKeyCodec = getKeyCodec;
+        this.memory = session.createReservation(MemoryUse.INGEST);
+    }
+
+    @Override
+    public void addRows(TableDefinition table, RowBatch rows) {
+        if (rows.rowCount() == 0) {
+            return;
+        }
+        emptyWritesByTableId.computeIfAbsent(
+                table.tableId(), _ -> new TableRows(table, RowBatches.selectRows(rows, new int[0], 0)));
+        int sliceRowCount =
+                Math.clamp(SLICE_BYTES * rows.rowCount() / RowBatches.estimateSizeBytes(rows), 1, rows.rowCount());
+        for (int start = 0; start < rows.rowCount(); start += sliceRowCount) {
+            bufferRows(table, RowBatches.sliceRows(rows, start, Math.min(sliceRowCount, rows.rowCount() - start)));
+            while (bufferedBytes > MAX_BUFFERED_BYTES) {
+                stageLargestBuffer();
+            }
+        }
+    }
+
+    private void bufferRows(TableDefinition table, RowBatch rows) {
+        ShardId.Builder id = ShardId.newBuilder().setTableId(table.tableId());
+        BatchCodec.encodeByShard(rows, getKeyCodec.apply(table), table.shardCount())
+                .forEach((shardIndex, block) -> {
+                    memory.reserveBytes(block.length);
+                    ShardBuffer buffer =
+                            buffers.computeIfAbsent(id.setShardIndex(shardIndex).build(), _ -> new ShardBuffer());
+                    buffer.blocks.add(block);
+                    buffer.sizeBytes += block.length;
+                    bufferedBytes += block.length;
+                });
+    }
+
+    private void stageLargestBuffer() {
+        while (uploadingBytes > MAX_UPLOADING_BYTES) {
+            awaitOldestUpload();
+        }
+        ShardId shard = Collections.max(
+                        buffers.entrySet(), Comparator.comparingLong(entry -> entry.getValue().sizeBytes))
+                .getKey();
+        ShardBuffer buffer = requireNonNull(buffers.remove(shard));
+        // The file is a copy of the blocks.
+        memory.reserveBytes(buffer.sizeBytes);
+        uploads.add(new Upload(commit.stageRows(shard, buffer.blocks), buffer.sizeBytes));
+        memory.releaseBytes(buffer.sizeBytes);
+        bufferedBytes -= buffer.sizeBytes;
+        uploadingBytes += buffer.sizeBytes;
+    }
+
+    private void awaitOldestUpload() {
+        Upload upload = uploads.removeFirst();
+        while (!upload.completion.isDone()) {
+            checkWait();
+            upload.completion
+                    .copy()
+                    .completeOnTimeout(null, CANCELLATION_CHECK_MILLIS, TimeUnit.MILLISECONDS)
+                    .join();
+        }
+        upload.completion.join();
+        memory.releaseBytes(upload.sizeBytes);
+        uploadingBytes -= upload.sizeBytes;
+    }
+
+    private void checkWait() {
+        cancellationCheck.run();
+        session.checkNotCancelled();
+        Duration timeout = session.limits().queryTimeout();
+        if (stopwatch.elapsed().compareTo(timeout) > 0) {
+            throw new MergepoolException(
+                    ErrorCode.UNAVAILABLE,
+                    "No row was changed, because the object store and the pool have not stored and sorted the rows within %d s"
+                            .formatted(timeout.toSeconds()));
+        }
+    }
+
+    @Override
+    public CompletableFuture<CommitOutcome> commitChanges(@Nullable RequestId requestId, CommitRequest header) {
+        while (!buffers.isEmpty()) {
+            stageLargestBuffer();
+        }
+        while (!uploads.isEmpty()) {
+            awaitOldestUpload();
+        }
+        return commit.prepareRecord(header, this::checkWait)
+                .thenComposeAsync(
+                        record -> {
+                            checkWait();
+                            return session.warehouse()
+                                    .commitRecord(List.copyOf(emptyWritesByTableId.values()), requestId, record);
+                        },
+                        Context.current().fixedContextExecutor(Thread::startVirtualThread));
+    }
+
+    @Override
+    public void close() {
+        commit.close();
+        buffers.clear();
+        memory.close();
+    }
+}

@@ -1,0 +1,42 @@
+package io.mergepool.query;
+
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.protocol.CommitOutcome;
+import io.mergepool.protocol.CommitRequest;
+import io.mergepool.protocol.RequestId;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps its rows for one commit record, and moves them to a bulk commit once they exceed that. */
+final class SpillingChangeSet implements ChangeSet {
+    private final Session session;
+    private final Runnable cancellationCheck;
+    private ChangeSet delegate;
+
+    SpillingChangeSet(Session session, Runnable cancellationCheck) {
+        this.session = session;
+        this.cancellationCheck = cancellationCheck;
+        this.delegate = new RecordChangeSet(session);
+    }
+
+    @Override
+    public void addRows(TableDefinition table, RowBatch rows) {
+        if (delegate instanceof RecordChangeSet record && !record.hasCapacityFor(rows)) {
+            delegate = session.warehouse().createBulkChangeSet(session, cancellationCheck);
+            try (record) {
+                record.listRows().forEach(earlier -> delegate.addRows(earlier.table(), earlier.rows()));
+            }
+        }
+        delegate.addRows(table, rows);
+    }
+
+    @Override
+    public CompletableFuture<CommitOutcome> commitChanges(@Nullable RequestId requestId, CommitRequest header) {
+        return delegate.commitChanges(requestId, header);
+    }
+
+    @Override
+    public void close() {
+        delegate.close();
+    }
+}

@@ -1,0 +1,179 @@
+package io.mergepool.shard.bulk;
+
+import com.google.common.collect.Iterables;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
+import io.mergepool.protocol.BulkStep;
+import io.mergepool.protocol.LogEntry;
+import io.mergepool.protocol.Manifest;
+import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.HostContext;
+import io.mergepool.shard.compaction.KeyRanges;
+import io.mergepool.shard.ownership.OwnedShard;
+import io.mergepool.shard.ownership.StoredManifest;
+import io.mergepool.shard.wal.LogPosition;
+import io.mergepool.shard.wal.ShardLog;
+import io.mergepool.shard.write.LogApplier;
+import io.mergepool.shard.write.ShardHeadroom;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/**
+ * Applies a shard's BULK entries, and passes all others on. Such an entry is alone in its slot. It is applied by one manifest
+ * swap after all earlier entries are flushed, and later entries wait for that. Event loop only.
+ */
+public final class BulkApplier implements ShardLog.Subscriber {
+    /** @param completion completes when the entries are passed on or applied */
+    private record Delivery(LogPosition position, List<LogEntry> entries, CompletableFuture<Void> completion) {}
+
+    private final HostContext context;
+    private final OwnedShard shard;
+    private final LogApplier applier;
+
+    /** The first one has the BULK entry that is being applied. The shard gives no credit meanwhile, which bounds the others. */
+    private final Deque<Delivery> waitingDeliveries = new ArrayDeque<>();
+
+    private boolean isStopped;
+
+    public BulkApplier(HostContext context, OwnedShard shard, LogApplier applier) {
+        this.context = context;
+        this.shard = shard;
+        this.applier = applier;
+    }
+
+    @Override
+    public void handleBatches(LogPosition position, List<LogEntry> batches) {
+        if (waitingDeliveries.isEmpty() && !batches.getFirst().hasBulk()) {
+            applier.handleBatches(position, batches);
+            return;
+        }
+        waitingDeliveries.add(new Delivery(position, batches, new CompletableFuture<>()));
+        if (waitingDeliveries.size() == 1) {
+            flushEarlierEntries();
+        }
+    }
+
+    private void flushEarlierEntries() {
+        applier.runAfterDeliveries(() -> context.handleResult(shard.getFlusher().flushAll(), _ -> {
+            if (!isStopped) {
+                applyStep(waitingDeliveries.getFirst());
+            }
+        }));
+    }
+
+    private void applyStep(Delivery delivery) {
+        BulkStep step = Iterables.getOnlyElement(delivery.entries).getBulk();
+        if (step.hasBegin()) {
+            shard.getBulkSorter().cancelSort();
+            editManifest(
+                    manifest ->
+                            BulkManifests.reserveSequences(manifest, delivery.position.firstSlot(), step.getBegin()),
+                    () -> {
+                        applier.skipSequences(KeyRanges.sumRows(step.getBegin().getFilesList()));
+                        resumeDeliveries();
+                    });
+        } else if (step.hasCommittedBeginSlot()) {
+            applyCommit(step.getCommittedBeginSlot());
+        } else if (BulkManifests.hasReservation(shard.getManifest(), step.getAbortedBeginSlot())) {
+            shard.getBulkSorter().cancelSort();
+            editManifest(manifest -> manifest.toBuilder().clearBulk().build(), this::resumeDeliveries);
+        } else {
+            resumeDeliveries();
+        }
+    }
+
+    /** The files' sequences are below those of published rows, so their visibility is resolved by opening the shard again. */
+    private void applyCommit(long beginSlot) {
+        Manifest manifest = shard.getManifest();
+        if (BulkManifests.hasReservation(manifest, beginSlot)) {
+            // The coordinator may have read the sorted files from a swap whose response is still in flight. This edit
+            // follows it.
+            editManifest(BulkManifests::commitReservation, () -> {});
+            shard.reopenShard();
+        } else {
+            shard.handleDamage(new MergepoolException(
+                    ErrorCode.CORRUPT_DATA,
+                    "Object %s lacks the committed rows of begin_slot=%d"
+                            .formatted(BucketLayout.getManifestKey(shard.getId()), beginSlot)));
+        }
+    }
+
+    private void editManifest(UnaryOperator<Manifest> edit, Runnable durabilityHandler) {
+        long nextSlot = waitingDeliveries.getFirst().position.endSlot();
+        shard.getManifestWriter()
+                .editManifest(
+                        manifest -> StoredManifest.setNextSlot(edit.apply(manifest), nextSlot), durabilityHandler);
+    }
+
+    private void resumeDeliveries() {
+        if (isStopped) {
+            return;
+        }
+        shard.getCollector().requestSweep();
+        List<Delivery> finished = new ArrayList<>(List.of(waitingDeliveries.removeFirst()));
+        while (!waitingDeliveries.isEmpty()
+                && !waitingDeliveries.getFirst().entries.getFirst().hasBulk()) {
+            Delivery delivery = waitingDeliveries.removeFirst();
+            applier.handleBatches(delivery.position, delivery.entries);
+            finished.add(delivery);
+        }
+        applier.applyBatches();
+        if (!waitingDeliveries.isEmpty()) {
+            flushEarlierEntries();
+        }
+        finished.forEach(delivery -> delivery.completion.complete(null));
+    }
+
+    /** Calls {@code task} at a time when every received entry is applied or passed on. */
+    public CompletableFuture<Void> callWhenIdle(Supplier<CompletableFuture<Void>> task) {
+        return waitingDeliveries.isEmpty()
+                ? task.get()
+                : waitingDeliveries.getLast().completion.thenCompose(_ -> callWhenIdle(task));
+    }
+
+    /** Leaves the waiting entries to the next owner. */
+    public void stopApplying(MergepoolException error) {
+        isStopped = true;
+        waitingDeliveries.forEach(delivery -> delivery.completion.completeExceptionally(error));
+    }
+
+    @Override
+    public void applyBatches() {
+        applier.applyBatches();
+    }
+
+    @Override
+    public CompletableFuture<Void> getPublication(long endSlot) {
+        for (Delivery delivery : waitingDeliveries.reversed()) {
+            if (delivery.position.firstSlot() < endSlot) {
+                return delivery.completion.thenCompose(_ -> applier.getPublication(endSlot));
+            }
+        }
+        return applier.getPublication(endSlot);
+    }
+
+    @Override
+    public long findOldestUnflushedSlot() {
+        long slot = applier.findOldestUnflushedSlot();
+        return waitingDeliveries.isEmpty() || SafetyRule.UNAPPLIED_BULK_ENTRY_STAYS_IN_LOG.isRemoved()
+                ? slot
+                : Math.min(slot, waitingDeliveries.getFirst().position.firstSlot());
+    }
+
+    @Override
+    public Optional<ShardHeadroom> findHeadroom() {
+        return waitingDeliveries.isEmpty() ? applier.findHeadroom() : Optional.empty();
+    }
+
+    @Override
+    public boolean acceptsDirectAppends() {
+        return applier.acceptsDirectAppends();
+    }
+}

@@ -1,0 +1,238 @@
+package io.mergepool.shard.bulk;
+
+import static java.util.Objects.requireNonNull;
+
+import io.mergepool.common.Backoff;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.ErrorReason;
+import io.mergepool.common.GrpcErrors;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.format.EncodedFile;
+import io.mergepool.format.batch.DeltaFile;
+import io.mergepool.protocol.BulkStep;
+import io.mergepool.protocol.CommitOutcome;
+import io.mergepool.protocol.CommitRecord;
+import io.mergepool.protocol.CommitRequest;
+import io.mergepool.protocol.FileMetadata;
+import io.mergepool.protocol.Manifest;
+import io.mergepool.protocol.ReadSet;
+import io.mergepool.protocol.ShardBatch;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.protocol.StagedRows;
+import io.mergepool.protocol.TableWrite;
+import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.HostContext;
+import io.mergepool.shard.ownership.StoredManifest;
+import io.mergepool.shard.wal.GroupLog;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * The coordinator's side of one bulk commit: it stages rows, logs the begin record, and waits until every shard has them sorted.
+ * The caller then logs the commit record. One thread at a time calls the methods, none of which blocks.
+ */
+public final class BulkCommit implements AutoCloseable {
+    /** Runs a call on the host's event loop. The result fails if the host ends first. */
+    public interface LoopCaller {
+        <T> CompletableFuture<T> callAsync(Supplier<CompletableFuture<T>> call);
+    }
+
+    /** A memtable keeps the low 32 bits of some sequences, so the gap that a reservation leaves in it must be shorter. */
+    private static final long MAX_SHARD_ROW_COUNT = Integer.MAX_VALUE;
+
+    private static final Backoff POLL_BACKOFF = Backoff.ofMillis(50, 400);
+
+    private final HostContext context;
+    private final LoopCaller caller;
+    private final GroupLog log;
+    private final int streamIndex;
+    private final String tenantName;
+    private final String bulkId;
+    private final Map<ShardId, List<FileMetadata>> filesByShard = new LinkedHashMap<>();
+    private final List<CompletableFuture<Void>> uploads = new ArrayList<>();
+    private volatile boolean isClosed;
+
+    /** @param number unique on this node */
+    public BulkCommit(
+            HostContext context, LoopCaller caller, GroupLog log, int streamIndex, String tenantName, long number) {
+        this.context = context;
+        this.caller = caller;
+        this.log = log;
+        this.streamIndex = streamIndex;
+        this.tenantName = tenantName;
+        this.bulkId = context.nodeId + "/" + number;
+    }
+
+    /** Stores {@code encodedBatches}, which have at least one row, as the next rows of {@code shard}. Completes when they are stored. */
+    public CompletableFuture<Void> stageRows(ShardId shard, List<byte[]> encodedBatches) {
+        List<FileMetadata> files = filesByShard.computeIfAbsent(shard, _ -> new ArrayList<>());
+        String name = BucketLayout.getStagingPrefix(context.configuration.groupName()) + bulkId + "-" + uploads.size()
+                + ".delta";
+        EncodedFile file = DeltaFile.writeEncoded(
+                name, encodedBatches, files.isEmpty() ? 1 : files.getLast().getMaxSequence() + 1);
+        if (file.metadata().getMaxSequence() > MAX_SHARD_ROW_COUNT) {
+            throw new MergepoolException(
+                    ErrorCode.QUERY_LIMIT_EXCEEDED,
+                    "One commit may write at most %d rows to a shard".formatted(MAX_SHARD_ROW_COUNT));
+        }
+        files.add(file.metadata().toBuilder().setIsStaged(true).build());
+        uploads.add(caller.callAsync(() -> context.store.putWhileNeeded(name, file.getBody(), () -> !isClosed)));
+        return uploads.getLast();
+    }
+
+    /**
+     * Completes with {@code header} as the commit record, which lacks only the names of its tables. It may be called again.
+     *
+     * @param header its writes, if any, have only the snapshot sequences of shards
+     * @param waitCheck runs on the event loop before each wait, and throws a MergepoolException to end the call
+     */
+    public CompletableFuture<CommitRequest> prepareRecord(CommitRequest header, Runnable waitCheck) {
+        CommitRequest begin = createBeginRecord(header);
+        return caller.callAsync(() -> context.continueOnLoop(HostContext.combineFutures(uploads))
+                .thenCompose(_ -> logBeginRecord(begin, waitCheck, 0))
+                .thenCompose(beginSlot -> awaitSortedFiles(beginSlot, waitCheck)
+                        .thenApply(hasVersioning -> createCommitRecord(header, beginSlot, hasVersioning))));
+    }
+
+    private CommitRequest createBeginRecord(CommitRequest header) {
+        Map<ShardId, StagedRows.Builder> rowsByShard = new HashMap<>();
+        filesByShard.forEach((shard, files) ->
+                rowsByShard.put(shard, StagedRows.newBuilder().setBulkId(bulkId).addAllFiles(files)));
+        ReadSet.BlindWriteRule rule = header.getReadSet().getBlindWriteRule();
+        for (TableWrite write : header.getWritesList()) {
+            ShardId.Builder id = ShardId.newBuilder().setTableId(write.getTableId());
+            for (ShardBatch batch : write.getBatchesList()) {
+                StagedRows.Builder rows =
+                        rowsByShard.get(id.setShardIndex(batch.getShardIndex()).build());
+                if (rows != null && batch.hasSnapshotSequence() && rule != ReadSet.BlindWriteRule.REFUSE) {
+                    rows.getSnapshotBuilder()
+                            .setSequence(batch.getSnapshotSequence())
+                            .setHasAllKeys(rule == ReadSet.BlindWriteRule.SKIP_READ_KEYS);
+                }
+            }
+        }
+        CommitRequest.Builder request = CommitRequest.newBuilder()
+                .setRecord(CommitRecord.newBuilder().setTenantName(tenantName))
+                .addAllWrites(
+                        createWrites(shard -> BulkStep.newBuilder().setBegin(requireNonNull(rowsByShard.get(shard)))));
+        return (header.hasReadSet() ? request.setReadSet(header.getReadSet()) : request).build();
+    }
+
+    /**
+     * The begin record had no conflict, and later blind writes have higher sequences, so only later statements conflict. With a
+     * version column, a higher sequence is right only if the blind write was compared with the version of the row that was read.
+     */
+    private CommitRequest createCommitRecord(CommitRequest header, long beginSlot, boolean hasVersioning) {
+        CommitRequest.Builder request = header.toBuilder()
+                .clearWrites()
+                .addAllWrites(createWrites(_ -> BulkStep.newBuilder().setCommittedBeginSlot(beginSlot)));
+        boolean conflictsWithBlindWrites =
+                hasVersioning && header.getReadSet().getBlindWriteRule() != ReadSet.BlindWriteRule.SKIP_READ_KEYS;
+        request.getReadSetBuilder()
+                .setPosition(beginSlot)
+                .setDelaysBlindWrites(false)
+                .setBlindWriteRule(
+                        conflictsWithBlindWrites
+                                ? ReadSet.BlindWriteRule.REFUSE
+                                : ReadSet.BlindWriteRule.SKIP_READ_KEYS);
+        return request.build();
+    }
+
+    private List<TableWrite> createWrites(Function<ShardId, BulkStep.Builder> createStep) {
+        Map<Long, TableWrite.Builder> writes = new LinkedHashMap<>();
+        for (ShardId shard : filesByShard.keySet()) {
+            writes.computeIfAbsent(
+                            shard.getTableId(),
+                            tableId -> TableWrite.newBuilder().setTableId(tableId))
+                    .addBatchesBuilder()
+                    .setShardIndex(shard.getShardIndex())
+                    .setBulk(createStep.apply(shard));
+        }
+        return writes.values().stream().map(TableWrite.Builder::build).toList();
+    }
+
+    private CompletableFuture<Long> logBeginRecord(CommitRequest begin, Runnable waitCheck, int retryIndex) {
+        return context.continueOnLoop(log.commitRecord(streamIndex, begin, _ -> waitCheck.run()))
+                .thenApply(CommitOutcome::getBeginSlot)
+                .exceptionallyCompose(error ->
+                        GrpcErrors.toMergepoolException(error).getReason() == ErrorReason.BULK_COMMIT_IN_PROGRESS
+                                ? awaitBackoff(waitCheck, retryIndex)
+                                        .thenCompose(_ -> logBeginRecord(begin, waitCheck, retryIndex + 1))
+                                : CompletableFuture.failedFuture(error));
+    }
+
+    private CompletableFuture<Void> awaitBackoff(Runnable waitCheck, int retryIndex) {
+        waitCheck.run();
+        CompletableFuture<Void> expiry = new CompletableFuture<>();
+        context.scheduleTask(
+                POLL_BACKOFF.computeDelay(retryIndex, context.environment.random()), () -> expiry.complete(null));
+        return expiry;
+    }
+
+    /** Polls one manifest at a time. Completes with whether any shard has a version column. */
+    private CompletableFuture<Boolean> awaitSortedFiles(long beginSlot, Runnable waitCheck) {
+        CompletableFuture<Boolean> result = CompletableFuture.completedFuture(false);
+        for (ShardId shard : filesByShard.keySet()) {
+            result = result.thenCompose(hasVersioning -> pollManifest(shard, beginSlot, waitCheck, 0)
+                    .thenApply(manifest -> hasVersioning || manifest.getSchema().hasVersioning()));
+        }
+        return result;
+    }
+
+    private CompletableFuture<Manifest> pollManifest(
+            ShardId shard, long beginSlot, Runnable waitCheck, int retryIndex) {
+        return StoredManifest.readManifest(context.store, shard).thenCompose(stored -> {
+            Manifest manifest = stored.filter(value -> !value.getIsDropped())
+                    .orElseThrow(() -> new MergepoolException(
+                            ErrorCode.NOT_FOUND, "Shard %s was dropped".formatted(BucketLayout.formatShard(shard))));
+            if (manifest.getLog().getNextSlot() > beginSlot) {
+                checkReservation(manifest, beginSlot);
+                if (manifest.getBulk().getIsSorted()) {
+                    return CompletableFuture.completedFuture(manifest);
+                }
+            }
+            return awaitBackoff(waitCheck, retryIndex)
+                    .thenCompose(_ -> pollManifest(shard, beginSlot, waitCheck, retryIndex + 1));
+        });
+    }
+
+    private static void checkReservation(Manifest manifest, long beginSlot) {
+        if (!BulkManifests.hasReservation(manifest, beginSlot)) {
+            throw createEndedError(beginSlot);
+        }
+        if (!manifest.getBulk().getFailureCause().isEmpty()) {
+            throw new MergepoolException(
+                    ErrorCode.UNAVAILABLE,
+                    "The pool cannot sort the rows of %s: %s"
+                            .formatted(
+                                    StoredManifest.describeShard(manifest),
+                                    manifest.getBulk().getFailureCause()));
+        }
+    }
+
+    public static MergepoolException createEndedError(long beginSlot) {
+        return new MergepoolException(
+                ErrorCode.RETRY_LATER,
+                ErrorReason.CONFLICT,
+                "The bulk commit was aborted, or the log's leader has changed: begin_slot=" + beginSlot);
+    }
+
+    /** Starts to delete the staged files. Unless a commit record precedes that, the owners then log an abort record. */
+    @Override
+    public void close() {
+        isClosed = true;
+        List<String> names = filesByShard.values().stream()
+                .flatMap(List::stream)
+                .map(FileMetadata::getName)
+                .toList();
+        context.handleResult(HostContext.combineFutures(uploads).exceptionally(_ -> null), _ -> {
+            var _ = context.store.delete(names);
+        });
+    }
+}

@@ -1,0 +1,56 @@
+package io.mergepool.shard.bulk;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.mergepool.protocol.BulkReservation;
+import io.mergepool.protocol.FileMetadata;
+import io.mergepool.protocol.Manifest;
+import io.mergepool.protocol.StagedRows;
+import io.mergepool.shard.compaction.KeyRanges;
+import java.util.List;
+
+/** The manifest edits of a bulk commit. */
+public final class BulkManifests {
+    private BulkManifests() {}
+
+    /** Returns the first reserved sequence, or Long.MAX_VALUE if {@code manifest} has no reservation. */
+    public static long getFirstReservedSequence(Manifest manifest) {
+        return manifest.hasBulk() ? manifest.getBulk().getRows().getFiles(0).getMinSequence() : Long.MAX_VALUE;
+    }
+
+    static boolean hasReservation(Manifest manifest, long beginSlot) {
+        return manifest.hasBulk() && manifest.getBulk().getBeginSlot() == beginSlot;
+    }
+
+    /** Gives {@code rows} the sequences after flushed_sequence. It replaces an earlier reservation, which no leader would commit. */
+    static Manifest reserveSequences(Manifest manifest, long beginSlot, StagedRows rows) {
+        long offset = manifest.getFlushedSequence();
+        StagedRows.Builder reserved = rows.toBuilder();
+        reserved.getFilesBuilderList()
+                .forEach(file -> file.setMinSequence(offset + file.getMinSequence())
+                        .setMaxSequence(offset + file.getMaxSequence()));
+        return manifest.toBuilder()
+                .setBulk(BulkReservation.newBuilder().setBeginSlot(beginSlot).setRows(reserved))
+                .setFlushedSequence(offset + KeyRanges.sumRows(rows.getFilesList()))
+                .build();
+    }
+
+    /** Stores the {@code outputs} of the reservation's job as one run. */
+    public static Manifest recordSortedFiles(Manifest manifest, List<FileMetadata> outputs) {
+        checkState(manifest.hasBulk() && !manifest.getBulk().getIsSorted(), "No reservation waits for sorted files");
+        Manifest.Builder result = manifest.toBuilder();
+        result.getBulkBuilder().setIsSorted(true).addAllSortedFiles(outputs);
+        outputs.forEach(output -> result.setLastRunId(Math.max(result.getLastRunId(), output.getRunId())));
+        return result.build();
+    }
+
+    static Manifest commitReservation(Manifest manifest) {
+        Manifest.Builder result =
+                manifest.toBuilder().clearBulk().addAllFiles(manifest.getBulk().getSortedFilesList());
+        // Such a checkpoint claims to reflect the reserved sequences.
+        if (manifest.getVisibility().getMaxSequence() >= getFirstReservedSequence(manifest)) {
+            result.clearVisibility();
+        }
+        return result.build();
+    }
+}
