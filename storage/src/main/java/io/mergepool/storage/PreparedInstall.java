@@ -169,6 +169,11 @@ public final class PreparedInstall implements AutoCloseable {
         releaseChangeLog = pins::releaseChangeLog;
     }
 
+    /** Returns whether the install is committed or abandoned. */
+    public boolean isFinished() {
+        return isFinished.get();
+    }
+
     /** Passes the ownership of the output files to the caller. */
     void markCommitted() {
         Preconditions.checkState(finishInstall(), "The install is already committed or abandoned");

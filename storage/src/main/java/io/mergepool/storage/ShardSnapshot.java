@@ -77,20 +77,14 @@ public final class ShardSnapshot implements AutoCloseable {
 
     private ChangeLogPosition changeLogPosition;
 
-    ShardSnapshot(
-            TableSchema schema,
-            ShardState state,
-            HiddenRowLog hiddenRowLog,
-            VisibilityResolver resolver,
-            UnsearchedWrites unsearchedWrites,
-            FilePins pins) {
-        this.hiddenRowLog = hiddenRowLog;
-        this.schema = schema;
+    ShardSnapshot(ShardState state, FilePins pins) {
+        this.hiddenRowLog = state.visibility().hiddenRowLog();
+        this.schema = state.memoryRows().schema;
         this.fileSet = state.fileSet();
         this.memoryRows = state.memoryRows();
         this.lastSequence = Math.max(memoryRows.lastSequence, fileSet.maxSequence);
-        this.resolver = resolver;
-        this.unsearchedWrites = unsearchedWrites;
+        this.resolver = state.visibility().resolver();
+        this.unsearchedWrites = state.visibility().unsearchedWrites();
         this.changeLogPosition = state.snapshotStart().getPosition();
         this.overlay = new SparseBitmap();
         this.pins = pins;

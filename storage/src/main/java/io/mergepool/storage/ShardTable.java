@@ -1,5 +1,9 @@
 package io.mergepool.storage;
 
+import io.mergepool.storage.visibility.VisibilityState;
+import io.mergepool.protocol.PartitionTombstone;
+import java.util.function.Function;
+import java.util.LinkedHashMap;
 import com.google.common.base.Preconditions;
 import com.google.common.collect.Lists;
 import io.mergepool.common.ErrorCode;
@@ -51,21 +55,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * The readable state of one shard: its base files, its un-compacted rows in memory, and which rows are visible.
  *
- * <p>One thread at a time calls {@link #publish}, {@link #commitInstall} and {@link #close}. Every other method is
+ * <p>One thread at a time calls {@link #publish}, {@link #commitInstall}, the table edits and {@link #close}. Every other method is
  * thread-safe. The class has no thread and no clock.
  */
 public final class ShardTable implements AutoCloseable {
     private static final int CONCURRENT_OPEN_COUNT = 16;
     private static final int CATCH_UP_PASS_COUNT = 2;
 
-    private final TableSchema schema;
     private final KeyCodec keyCodec;
     private final FileCache cache;
     private final FilePins pins = new FilePins();
     private final StateHistory history;
-    private final VisibilityResolver resolver;
-    private final UnsearchedWrites unsearchedWrites;
-    private final HiddenRowLog hiddenRowLog = new HiddenRowLog();
     private final AtomicInteger nextFileNumber = new AtomicInteger();
     /** A state with another file set is assigned while holding the monitor of pins. */
     private volatile ShardState state;
@@ -81,15 +81,10 @@ public final class ShardTable implements AutoCloseable {
     private boolean isClosed;
 
     private ShardTable(TableSchema schema, List<FileMetadata> baseFiles, FileCache cache) {
-        this.schema = schema;
         this.keyCodec = new KeyCodec(schema);
         this.cache = cache;
-        this.state = new ShardState(
-                new FileSet(openBaseFiles(baseFiles)),
-                new Memtable(schema),
-                new SnapshotStart(new ChangeLogPosition()));
-        this.resolver = new VisibilityResolver(state.snapshotStart());
-        this.unsearchedWrites = new UnsearchedWrites(resolver, hiddenRowLog);
+        VisibilityState visibility = VisibilityState.createState();
+        this.state = new ShardState(new FileSet(openBaseFiles(baseFiles, schema)), new Memtable(schema), visibility.resolver().getSnapshotStart(), visibility);
         this.history = new StateHistory(pins, state);
         pins.pinFiles(state.fileSet());
     }
@@ -140,7 +135,7 @@ public final class ShardTable implements AutoCloseable {
                 files,
                 checkpoint,
                 cache,
-                (table, _) -> table.adoptRows(rows.dropPartitions(range, DroppedPartitions.fromFiles(schema, files))
+                (table, _) -> table.adoptRows(rows.dropPartitions(range, DroppedPartitions.fromFiles(getSchema(), files))
                         .retainRows(sequences))));
     }
 
@@ -148,11 +143,11 @@ public final class ShardTable implements AutoCloseable {
         List<SortedRun> runs = state.fileSet().runs;
         if (!runs.isEmpty()) {
             long[] sequences = rows.listUnsupersededSequences();
-            unsearchedWrites.addWrites(sequences, sequences.length, rows, runs);
+            state.visibility().unsearchedWrites().addWrites(sequences, sequences.length, rows, runs);
         }
         rows.hashIndex.removeOtherRows(rows);
-        hiddenRowLog.markIncomplete(rows.lastSequence + 1);
-        state = new ShardState(state.fileSet(), rows, state.snapshotStart());
+        state.visibility().hiddenRowLog().markIncomplete(rows.lastSequence + 1);
+        state = new ShardState(state.fileSet(), rows, state.snapshotStart(), state.visibility());
     }
 
     private static ShardTable open(
@@ -171,7 +166,7 @@ public final class ShardTable implements AutoCloseable {
             table.restoredSequence = bitmaps.getSequence();
             VisibilityRecovery recovery =
                     new VisibilityRecovery(fileSet, VisibilityCheckpoints.restoreBitmaps(bitmaps, fileSet.files));
-            table.resolver.deferRecovery(recovery);
+            table.state.visibility().resolver().deferRecovery(recovery);
             loadRows.accept(table, recovery);
             return table;
         } catch (RuntimeException e) {
@@ -192,17 +187,17 @@ public final class ShardTable implements AutoCloseable {
             return;
         }
         publishBatch(batch, firstSequence, recovery.selectRuns(firstSequence, /* isOlder= */ true));
-        unsearchedWrites.searchWrites(state.memoryRows().lastSequence);
+        state.visibility().unsearchedWrites().searchWrites(state.memoryRows().lastSequence);
         recovery.hideOlderVersions(state.memoryRows(), batch.keys, firstSequence);
     }
 
     /** Reads and publishes the delta files among {@code files}, whose rows must follow all others. Blocks. */
     public void publishDeltaFiles(List<FileMetadata> files) {
         DeltaReader.readDeltaFiles(
-                schema, files, cache, (rows, firstSequence) -> publish(prepare(rows), firstSequence));
+                getSchema(), files, cache, (rows, firstSequence) -> publish(prepare(rows), firstSequence));
     }
 
-    private List<BaseFile> openBaseFiles(List<FileMetadata> files) {
+    private List<BaseFile> openBaseFiles(List<FileMetadata> files, TableSchema schema) {
         List<BaseFile> openFiles = new ArrayList<>();
         try {
             for (List<FileMetadata> group : Lists.partition(files, CONCURRENT_OPEN_COUNT)) {
@@ -234,7 +229,7 @@ public final class ShardTable implements AutoCloseable {
 
     /** Returns the number of writes that {@link ShardSnapshot#searchWrites} would search. */
     public int getUnsearchedWriteCount() {
-        return unsearchedWrites.getCount();
+        return state.visibility().unsearchedWrites().getCount();
     }
 
     private void publishBatch(PreparedBatch batch, long firstSequence, List<SortedRun> olderRuns) {
@@ -254,8 +249,8 @@ public final class ShardTable implements AutoCloseable {
                 .appendRows(
                         RowBatches.appendNullColumns(
                                 batch.rows,
-                                schema.columns().size(),
-                                index -> schema.columns().get(index).type().isBytes()),
+                                getSchema().columns().size(),
+                                index -> getSchema().columns().get(index).type().isBytes()),
                         batch.keys,
                         firstSequence);
         // A write from this sequence on has superseded the file row, even if that is not hidden yet.
@@ -276,12 +271,12 @@ public final class ShardTable implements AutoCloseable {
                 unsearchedSequences[unsearchedCount++] = firstSequence + rowIndex;
             }
         }
-        hiddenRowLog.appendLocations(
+        state.visibility().hiddenRowLog().appendLocations(
                 firstSequence, memoryRows.toClusteredLocations(hiddenLocations), current.fileSet().rowCount);
         ChangeLogEntry change = new ChangeLogEntry(batch.keys, hiddenLocations, rowIndex -> firstSequence + rowIndex);
-        SnapshotStart snapshotStart = resolver.publishChange(change, supersededRows);
-        unsearchedWrites.addWrites(unsearchedSequences, unsearchedCount, memoryRows, olderRuns);
-        state = new ShardState(current.fileSet(), memoryRows.sortNewRows(), snapshotStart);
+        SnapshotStart snapshotStart = state.visibility().resolver().publishChange(change, supersededRows);
+        state.visibility().unsearchedWrites().addWrites(unsearchedSequences, unsearchedCount, memoryRows, olderRuns);
+        state = new ShardState(current.fileSet(), memoryRows.sortNewRows(), snapshotStart, current.visibility());
         history.addBatch(current, memoryRows, firstSequence, state);
     }
 
@@ -298,7 +293,7 @@ public final class ShardTable implements AutoCloseable {
         try {
             inheritReads(inputs, outputs);
             cache.loadFiles(outputs, inputs.stream().anyMatch(file -> file.getKind() == FileKind.DELTA));
-            outputFiles = openBaseFiles(outputs);
+            outputFiles = openBaseFiles(outputs, getSchema());
         } finally {
             outputs.forEach(cache::removeFile);
         }
@@ -352,8 +347,8 @@ public final class ShardTable implements AutoCloseable {
         }
         files.addAll(install.outputFiles);
         SequenceRanges memorySequences = current.memoryRows().sequences.removeRanges(install.inputSequences);
-        unsearchedWrites.searchWrites(current.memoryRows().lastSequence);
-        resolver.resolveFiles(install.inputFiles, Long.MAX_VALUE, () -> {});
+        state.visibility().unsearchedWrites().searchWrites(current.memoryRows().lastSequence);
+        state.visibility().resolver().resolveFiles(install.inputFiles, Long.MAX_VALUE, () -> {});
         install.applyChanges();
         Memtable memoryRows = install.inputSequences.getRangeCount() == 0
                 ? current.memoryRows()
@@ -363,10 +358,80 @@ public final class ShardTable implements AutoCloseable {
             checkOpen();
             install.markCommitted();
             pins.pinFiles(fileSet);
-            state = new ShardState(fileSet, memoryRows, current.snapshotStart());
+            state = new ShardState(fileSet, memoryRows, current.snapshotStart(), current.visibility());
             history.replaceLatestState(state);
         }
         memoryRows.hashIndex.removeOtherRows(memoryRows);
+        pins.unpinFiles(current.fileSet());
+    }
+
+    public TableSchema getSchema() {
+        return state.memoryRows().schema;
+    }
+
+    /**
+     * A table edit: gives the rows NULLs in the columns that {@code newSchema} adds. A table edit reads no file, and changes no
+     * earlier state. An install that was prepared before it cannot be committed.
+     */
+    public void extendSchema(TableSchema newSchema) {
+        synchronized (updateLock) {
+            publishEdit(Optional::of, state.memoryRows().createCopy(newSchema));
+        }
+    }
+
+    /** A table edit: deletes the published rows in the partitions of {@code tombstone}, whose max_sequence covers them all. */
+    public void dropPartitions(PartitionTombstone tombstone) {
+        synchronized (updateLock) {
+            Memtable rows = state.memoryRows();
+            if (DroppedPartitions.isTruncation(tombstone)) {
+                publishEdit(_ -> Optional.empty(), new Memtable(rows.schema));
+                return;
+            }
+            long minSequence = rows.sequences.getRangeCount() == 0 ? Long.MAX_VALUE : rows.sequences.getStart(0);
+            publishEdit(
+                    file -> Optional.of(DroppedPartitions.addTombstone(file, tombstone)),
+                    rows.dropPartitions(tombstone.getPartitions(), DroppedPartitions.addTombstone(rows.schema, rows.droppedPartitions, minSequence, tombstone)));
+        }
+    }
+
+    /** A table edit that changes no answer: frees those of {@code files} that the table still has. All their rows are dropped. */
+    public void removeDroppedFiles(List<FileMetadata> files) {
+        Set<String> names = files.stream().map(FileMetadata::getName).collect(Collectors.toSet());
+        synchronized (updateLock) {
+            SequenceRanges sequences = state.memoryRows().sequences;
+            for (FileMetadata delta : SequenceRanges.sortDeltaFiles(files)) {
+                sequences = sequences.removeRanges(sequences.intersectRange(delta.getMinSequence(), delta.getMaxSequence() + 1));
+            }
+            Memtable rows = state.memoryRows().createCopy(getSchema()).retainRows(sequences);
+            replaceState(file -> names.contains(file.getName()) ? Optional.empty() : Optional.of(file), rows);
+            history.replaceLatestState(state);
+            rows.hashIndex.removeOtherRows(rows);
+        }
+    }
+
+    private void publishEdit(Function<FileMetadata, Optional<FileMetadata>> editFile, Memtable rows) {
+        ShardState previous = state;
+        replaceState(editFile, rows);
+        // As an empty batch, the edit is visible from the next boundary on.
+        history.addBatch(previous, previous.memoryRows(), Long.MAX_VALUE, state);
+    }
+
+    /** @param rows shares no bitmap with the current state */
+    private void replaceState(Function<FileMetadata, Optional<FileMetadata>> editFile, Memtable rows) {
+        synchronized (pins) {
+            checkOpen();
+        }
+        ShardState current = state;
+        Map<BaseFile, BaseFile> originalsByCopy = new LinkedHashMap<>();
+        for (BaseFile file : current.fileSet().files) {
+            editFile.apply(file.metadata).ifPresent(metadata -> originalsByCopy.put(file.createCopy(metadata, rows.schema, nextFileNumber.getAndIncrement()), file));
+        }
+        FileSet fileSet = new FileSet(List.copyOf(originalsByCopy.keySet()));
+        VisibilityState visibility = current.visibility().copyState(fileSet, originalsByCopy, rows);
+        synchronized (pins) {
+            pins.pinFiles(fileSet);
+            state = new ShardState(fileSet, rows, visibility.resolver().getSnapshotStart(), visibility);
+        }
         pins.unpinFiles(current.fileSet());
     }
 
@@ -383,8 +448,9 @@ public final class ShardTable implements AutoCloseable {
      */
     public void clusterRows(ClusteringPolicy policy, long endSequence, Runnable pause) {
         // Clustering keeps no values of tombstones, and a VersionFilter reads theirs.
-        while (schema.versioning() == null) {
-            Memtable source = state.memoryRows();
+        while (getSchema().versioning() == null) {
+            ShardState sourceState = state;
+            Memtable source = sourceState.memoryRows();
             ClusteringJob job =
                     source.sequences.intersectRange(0, unclusterableEndSequence).getRangeCount() > 0
                             ? null
@@ -399,8 +465,12 @@ public final class ShardTable implements AutoCloseable {
             ClusteredRun run = job.createRun();
             synchronized (updateLock) {
                 ShardState current = state;
+                if (!current.visibility().equals(sourceState.visibility())) {
+                    // A table edit has replaced the chunks that the job read.
+                    return;
+                }
                 state = new ShardState(
-                        current.fileSet(), current.memoryRows().replaceRuns(job, run), current.snapshotStart());
+                        current.fileSet(), current.memoryRows().replaceRuns(job, run), current.snapshotStart(), current.visibility());
                 history.replaceLatestState(state);
             }
         }
@@ -410,7 +480,7 @@ public final class ShardTable implements AutoCloseable {
     public ShardSnapshot acquireSnapshot() {
         synchronized (pins) {
             checkOpen();
-            return new ShardSnapshot(schema, state, hiddenRowLog, resolver, unsearchedWrites, pins);
+            return new ShardSnapshot(state, pins);
         }
     }
 
@@ -418,8 +488,7 @@ public final class ShardTable implements AutoCloseable {
     public ShardSnapshot acquireSnapshot(long position) {
         synchronized (pins) {
             checkOpen();
-            return new ShardSnapshot(
-                    schema, history.getState(position), hiddenRowLog, resolver, unsearchedWrites, pins);
+            return new ShardSnapshot(history.getState(position), pins);
         }
     }
 
@@ -520,7 +589,7 @@ public final class ShardTable implements AutoCloseable {
     }
 
     public long getHiddenRowLogBytes() {
-        return hiddenRowLog.getMemoryBytes();
+        return state.visibility().hiddenRowLog().getMemoryBytes();
     }
 
     /** See {@link VisibilityVerifier#verifySnapshot}. */

@@ -50,7 +50,7 @@ public final class StateHistory {
                     : new ShardState(
                             previousState.fileSet(),
                             appendedRows.removeRowsAfter(lastSequence),
-                            previousState.snapshotStart());
+                            previousState.snapshotStart(), previousState.visibility());
         }
     }
 

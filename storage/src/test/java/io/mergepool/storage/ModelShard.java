@@ -1,5 +1,6 @@
 package io.mergepool.storage;
 
+import io.mergepool.format.key.DroppedPartitions;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.mergepool.format.TableSchema;
@@ -143,7 +144,7 @@ public final class ModelShard implements AutoCloseable {
         table = ShardTable.open(schema, liveFiles, checkpoint, cache);
     }
 
-    /** Drops the partition of {@code id}, or those below it. Returns whether the in-memory rows were reused. */
+    /** Drops the partition of {@code id}, or those below it. Returns whether a delta file was removed. */
     boolean dropPartitions(int id, boolean isBelow) {
         flushRows();
         PartitionRanges ranges = new PartitionRanges(schema);
@@ -158,23 +159,21 @@ public final class ModelShard implements AutoCloseable {
                 .setMaxSequence(nextSequence - 1)
                 .build();
         expectedRows.values().removeIf(isDropped);
+        table.dropPartitions(tombstone);
+        liveFiles.replaceAll(file -> DroppedPartitions.addTombstone(file, tombstone));
+        List<FileMetadata> droppedFiles;
         try (ShardSnapshot snapshot = table.acquireSnapshot()) {
-            SequenceRanges dropped =
-                    PartitionVisibility.findDroppedDeltas(snapshot, liveFiles, nextSequence - 1, range);
-            liveFiles.removeIf(file -> file.getKind() == FileKind.DELTA
-                    && dropped.containsRange(file.getMinSequence(), file.getMaxSequence() + 1));
+            droppedFiles = liveFiles.stream().filter(file -> file.getKind() == FileKind.DELTA && PartitionVisibility.hasOnlyDroppedRows(snapshot, file)).toList();
         }
-        liveFiles.replaceAll(
-                file -> file.toBuilder().addDroppedPartitions(tombstone).build());
         liveFiles.forEach(file -> fileContents.compute(
                 file.getName(),
                 (_, versions) -> versions.stream()
                         .filter(version -> !isDropped.test(version.row))
                         .toList()));
-        table.close();
-        Optional<ShardTable> reopened = table.reopenAfterDrop(range, liveFiles, checkpoint);
-        table = reopened.orElseGet(() -> ShardTable.open(schema, liveFiles, checkpoint, cache));
-        return reopened.isPresent();
+        if (!droppedFiles.isEmpty()) {
+            table.removeDroppedFiles(droppedFiles);
+        }
+        return liveFiles.removeAll(droppedFiles);
     }
 
     /** Stores the bitmaps for every later {@link #reopenTable}. */

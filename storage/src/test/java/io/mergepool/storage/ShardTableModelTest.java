@@ -316,7 +316,7 @@ final class ShardTableModelTest {
     void partitionDropsKeepInMemoryRowsAndOpenSnapshots(RandomTable table, int seed) {
         RandomOwner owner = new RandomOwner(table, seed, OptionalInt.of(0));
         ModelShard shard = owner.shard;
-        int reuseCount = 0;
+        int removalCount = 0;
         for (int round = 0; round < 8; round++) {
             if (round % 4 == 1) {
                 shard.installMerge(shard.mergeFiles(shard.liveFiles, _ -> true));
@@ -336,7 +336,7 @@ final class ShardTableModelTest {
             OpenSnapshot before = owner.acquireSnapshot();
             owner.verifyRandomScan(new OpenSnapshot(before.snapshot.duplicate(), before.expectedRows), owner.random);
 
-            reuseCount += shard.dropPartitions(droppedId, round % 2 == 0) ? 1 : 0;
+            removalCount += shard.dropPartitions(droppedId, round % 2 == 0) ? 1 : 0;
 
             OpenSnapshot after = owner.acquireSnapshot();
             shard.publishWrite(shard.prepareWrite(owner.random.ints(1 + owner.keyCount / 8, 0, owner.keyCount), 0.2));
@@ -346,7 +346,7 @@ final class ShardTableModelTest {
                 owner.verifyRandomScan(open, owner.random);
             }
         }
-        assertThat(reuseCount).isPositive();
+        assertThat(removalCount).isPositive();
         owner.verifyNothingLeaks();
     }
 

@@ -1,5 +1,7 @@
 package io.mergepool.format.key;
 
+import io.mergepool.protocol.PartitionRange;
+import java.util.ArrayList;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableRangeMap;
 import com.google.common.collect.Lists;
@@ -67,6 +69,31 @@ public final class DroppedPartitions {
                 .distinct()
                 .toList();
         return tombstones.isEmpty() ? null : new DroppedPartitions(schema, tombstones);
+    }
+
+    /** Returns {@code tombstone} together with those of {@code earlier} that cover a row from {@code minSequence} on. */
+    public static DroppedPartitions addTombstone(TableSchema schema, @Nullable DroppedPartitions earlier, long minSequence, PartitionTombstone tombstone) {
+        List<PartitionTombstone> tombstones = new ArrayList<>(earlier == null ? List.of() : earlier.tombstones);
+        tombstones.removeIf(other -> other.getMaxSequence() < minSequence);
+        tombstones.add(tombstone);
+        return new DroppedPartitions(schema, tombstones);
+    }
+
+    /** Returns {@code file} with {@code tombstone} in place of the earlier ones that it covers, unless it deletes no further row. */
+    public static FileMetadata addTombstone(FileMetadata file, PartitionTombstone tombstone) {
+        List<PartitionTombstone> tombstones = new ArrayList<>(file.getDroppedPartitionsList());
+        if (file.getMinSequence() > tombstone.getMaxSequence()
+                || tombstones.stream().anyMatch(earlier -> earlier.getMaxSequence() >= file.getMaxSequence()
+                        && PartitionRanges.containsRange(earlier.getPartitions(), tombstone.getPartitions()))) {
+            return file;
+        }
+        tombstones.removeIf(earlier -> PartitionRanges.containsRange(tombstone.getPartitions(), earlier.getPartitions()));
+        return file.toBuilder().clearDroppedPartitions().addAllDroppedPartitions(tombstones).addDroppedPartitions(tombstone).build();
+    }
+
+    /** Returns whether {@code tombstone} deletes every row up to its sequence, also of a table without partitions. */
+    public static boolean isTruncation(PartitionTombstone tombstone) {
+        return tombstone.getPartitions().equals(PartitionRange.getDefaultInstance());
     }
 
     /** Returns the partition column's index in the key. */

@@ -42,9 +42,13 @@ public final class BaseFileReader {
     private final AtomicReferenceArray<SoftReference<ColumnVector>> dictionaries;
 
     private BaseFileReader(RandomAccessSource source, BaseFileLayout layout, boolean shouldCacheDictionaries) {
+        this(source, layout, new FileIndex(source, layout), shouldCacheDictionaries);
+    }
+
+    private BaseFileReader(RandomAccessSource source, BaseFileLayout layout, FileIndex index, boolean shouldCacheDictionaries) {
         this.source = source;
         this.layout = layout;
-        this.index = new FileIndex(source, layout);
+        this.index = index;
         this.keyCodec = layout.createKeyCodec();
         this.statistics = new StatisticsReader(index, layout);
         this.shouldCacheDictionaries = shouldCacheDictionaries;
@@ -60,6 +64,12 @@ public final class BaseFileReader {
     /** Like {@link #open}, but only cursors keep dictionaries. */
     public static BaseFileReader openForSinglePass(RandomAccessSource source, BaseFileLayout layout) {
         return new BaseFileReader(source, layout, false);
+    }
+
+    /** Returns a reader of the same file for {@code schema}, which may have more added columns. Reads nothing. */
+    public BaseFileReader createCopy(RandomAccessSource newSource, TableSchema schema) {
+        BaseFileLayout newLayout = BaseFileLayout.create(schema);
+        return new BaseFileReader(newSource, newLayout, new FileIndex(index, newLayout), shouldCacheDictionaries);
     }
 
     public int getSequenceColumnIndex() {

@@ -1,5 +1,7 @@
 package io.mergepool.format.parquet;
 
+import java.util.Collections;
+import java.util.ArrayList;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.RandomAccessSource;
@@ -187,6 +189,30 @@ final class FileIndex {
         tail = Arrays.copyOfRange(metadata, input.getPosition(), metadata.length);
         tailOffset = metadataOffset + input.getPosition();
         footerOffsetInTail = Math.toIntExact(footerOffset - tailOffset);
+    }
+
+    /** Creates the index of the same file for {@code layout}, which may have more added columns. */
+    FileIndex(FileIndex original, BaseFileLayout layout) {
+        pageStartRows = original.pageStartRows;
+        pageLogicalBytes = original.pageLogicalBytes;
+        pageFirstKeys = original.pageFirstKeys;
+        rowGroupFirstPages = original.rowGroupFirstPages;
+        keyIndexPages = original.keyIndexPages;
+        tail = original.tail;
+        tailOffset = original.tailOffset;
+        footerOffsetInTail = original.footerOffsetInTail;
+        firstAbsentColumn = original.firstAbsentColumn;
+        endAbsentColumn = layout.sequenceColumnIndex();
+        pages = insertAbsentColumns(original.pages, original.endAbsentColumn, endAbsentColumn);
+        dictionaries = insertAbsentColumns(original.dictionaries, original.endAbsentColumn, endAbsentColumn);
+    }
+
+    private static Section[][] insertAbsentColumns(Section[][] sections, int startColumn, int endColumn) {
+        Section[] emptySections = new Section[sections[startColumn].length];
+        Arrays.fill(emptySections, new Section(0, 0, 0));
+        List<Section[]> columns = new ArrayList<>(Arrays.asList(sections));
+        columns.addAll(startColumn, Collections.nCopies(endColumn - startColumn, emptySections));
+        return columns.toArray(Section[][]::new);
     }
 
     boolean isAbsent(int columnIndex) {

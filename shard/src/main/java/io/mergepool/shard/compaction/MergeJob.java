@@ -88,6 +88,10 @@ public final class MergeJob {
     @Nullable
     Attempt runningAttempt;
 
+    /** Set once the install's manifest edit is queued. Makes the table use the outputs, once; for the serial executor. */
+    @Nullable
+    Runnable commitInstall;
+
     JobDescriptor descriptor = JobDescriptor.getDefaultInstance();
     long submissionNanos;
     int submissionNumber;

@@ -118,6 +118,7 @@ final class ResultInstaller {
                 .toList();
         if (!shard.isLoaded()) {
             // The table holds none of the files. The next open computes their visibility.
+            job.commitInstall = () -> {};
             shard.getManifestWriter().editManifest(manifest -> replaceFiles(manifest, inputs, outputs, runId), () -> {
                 countInstall(job);
                 finishInstall(job, startNanos);
@@ -128,6 +129,11 @@ final class ResultInstaller {
                 context.computeInBackground(() -> shard.getTable().prepareInstall(inputs, outputs)),
                 prepared -> {
                     if (jobs.hasJob(job)) {
+                        job.commitInstall = () -> {
+                            if (!prepared.isFinished()) {
+                                shard.getTable().commitInstall(prepared);
+                            }
+                        };
                         shard.getManifestWriter()
                                 .editManifest(
                                         manifest -> replaceFiles(manifest, inputs, outputs, runId),
@@ -187,7 +193,7 @@ final class ResultInstaller {
     private void publishOutputs(MergeJob job, PreparedInstall prepared, long startNanos) {
         countInstall(job);
         context.handleResult(
-                CompletableFuture.runAsync(() -> shard.getTable().commitInstall(prepared), shard::executeSerially),
+                CompletableFuture.runAsync(requireNonNull(job.commitInstall), shard::executeSerially),
                 _ -> finishInstall(job, startNanos),
                 error -> {
                     prepared.close();

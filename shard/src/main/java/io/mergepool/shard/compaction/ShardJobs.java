@@ -413,6 +413,23 @@ public final class ShardJobs {
         List.copyOf(jobs.values()).forEach(this::removeJob);
     }
 
+    /**
+     * Fences the jobs whose install is not yet queued for the manifest. Returns the task that commits the other installs to the
+     * table, which must precede the table edit. It need not wait for their swaps, because an install changes no answer.
+     */
+    public Runnable fenceJobsForTableEdit() {
+        List<Runnable> commits = new ArrayList<>();
+        for (MergeJob job : List.copyOf(jobs.values())) {
+            if (job.commitInstall != null) {
+                commits.add(job.commitInstall);
+            } else if (SafetyRule.TABLE_EDIT_FENCES_JOBS.isEnforced()) {
+                removeJob(job);
+                shard.getCollector().requestSweep();
+            }
+        }
+        return () -> commits.forEach(Runnable::run);
+    }
+
     String describeJob(MergeJob job) {
         return "%s job=%s attempt=%d"
                 .formatted(StoredManifest.describeShard(shard.getManifest()), job.id, job.attemptNumber);

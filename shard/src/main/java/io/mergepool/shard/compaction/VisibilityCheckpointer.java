@@ -55,7 +55,7 @@ public final class VisibilityCheckpointer {
     }
 
     public void handleTick() {
-        if (isBusy || !shard.isServing() || !shard.isLoaded()) {
+        if (isBusy || shard.getApplier().hasUnflushedEdits() || !shard.isServing() || !shard.isLoaded()) {
             return;
         }
         if (!isResolved) {

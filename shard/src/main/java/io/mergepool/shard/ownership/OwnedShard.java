@@ -57,7 +57,6 @@ public final class OwnedShard {
     private final ShardBacklog backlog;
     private final ShardId id;
     private final String tenantName;
-    private final TableSchema schema;
     private final ShardTable table;
     private final StateRetention retention;
     private final Executor serialExecutor;
@@ -90,7 +89,6 @@ public final class OwnedShard {
         this.backlog = backlog;
         this.id = claimed.manifest().getShard();
         this.tenantName = claimed.manifest().getTenantName();
-        this.schema = TableSchema.fromMessage(claimed.manifest().getSchema());
         this.table = table;
         this.serialExecutor =
                 MoreExecutors.newSequentialExecutor(task -> selectExecutor().execute(task));
@@ -115,7 +113,7 @@ public final class OwnedShard {
 
     /** The version filter reads base files, and a worker must not wait for the object store. */
     private Executor selectExecutor() {
-        return schema.versioning() == null || table.areFilesLocal()
+        return table.getSchema().versioning() == null || table.areFilesLocal()
                 ? context.environment.workers()
                 : context.environment.background();
     }
@@ -129,7 +127,7 @@ public final class OwnedShard {
     }
 
     public TableSchema getSchema() {
-        return schema;
+        return applier.getSchema();
     }
 
     public ShardTable getTable() {
@@ -325,6 +323,7 @@ public final class OwnedShard {
 
     void handleManifestChange() {
         applier.handleManifestChange();
+        backlog.setSchema(getSchema());
         backlog.setFiles(getManifest().getFilesList(), jobs.getPlanner().countExtraRuns());
         jobs.getPlanner().planDueMerges();
     }

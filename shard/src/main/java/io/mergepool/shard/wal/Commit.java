@@ -16,4 +16,4 @@ public record Commit(
         long rowCount,
         long expandedBytes,
         List<ProducerState> producers,
-        long expiredSequence) {}
+        long expiredSequence, TableEdits edits) {}

@@ -1,5 +1,6 @@
 package io.mergepool.shard.write;
 
+import io.mergepool.protocol.PartitionTombstone;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
@@ -28,11 +29,14 @@ import org.jspecify.annotations.Nullable;
 final class LateRowFilter {
     private record Blocks(List<byte[]> encodedRows, long firstSequence, long lastSequence) {}
 
+    private record Drop(PartitionTombstone tombstone, long slot) {}
+
     private final HostContext context;
     private final TableSchema schema;
     /** Guarded by this, like manifest. The flusher holds the same arrays, and reserves their memory. */
     private final Deque<Blocks> unflushedBlocks = new ArrayDeque<>();
 
+    private final Deque<Drop> unflushedDrops = new ArrayDeque<>();
     private Manifest manifest;
 
     LateRowFilter(HostContext context, Manifest manifest) {
@@ -44,6 +48,11 @@ final class LateRowFilter {
     synchronized void setManifest(Manifest durableManifest) {
         manifest = durableManifest;
         unflushedBlocks.removeIf(blocks -> blocks.lastSequence <= durableManifest.getFlushedSequence());
+        unflushedDrops.removeIf(drop -> drop.slot < durableManifest.getLog().getNextSlot());
+    }
+
+    synchronized void addTombstone(PartitionTombstone tombstone, long slot) {
+        unflushedDrops.add(new Drop(tombstone, slot));
     }
 
     /** Records accepted rows. */
@@ -76,10 +85,13 @@ final class LateRowFilter {
     /** Holds the metadata of only one base file at a time. */
     private void searchFiles(VersionFilter filter) {
         List<FileMetadata> files;
+        TableSchema fileSchema;
         List<Blocks> blocks;
         synchronized (this) {
             files = manifest.getFilesList();
+            fileSchema = TableSchema.fromMessage(manifest.getSchema());
             blocks = List.copyOf(unflushedBlocks);
+            filter.setUnflushedTombstones(unflushedDrops.stream().map(Drop::tombstone).toList());
         }
         FileCache cache = context.environment.fileCache();
         for (Blocks group : blocks) {
@@ -92,7 +104,7 @@ final class LateRowFilter {
         }
         DeltaReader.readDeltaFiles(schema, files, cache, filter::searchRows);
         for (FileMetadata metadata : KeyRanges.selectFiles(files, FileKind.BASE)) {
-            BaseFile file = BaseFile.open(metadata, schema, 0, cache);
+            BaseFile file = BaseFile.open(metadata, fileSchema, 0, cache);
             try {
                 filter.searchFile(file);
             } finally {

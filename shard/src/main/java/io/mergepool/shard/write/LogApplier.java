@@ -1,5 +1,7 @@
 package io.mergepool.shard.write;
 
+import io.mergepool.protocol.FileMetadata;
+import io.mergepool.format.TableSchema;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.ImmutableLongArray;
 import io.mergepool.common.MergepoolException;
@@ -40,6 +42,10 @@ public final class LogApplier implements ShardLog.Subscriber {
         @Nullable
         Commit commit;
 
+        int tableEditCount;
+        /** Commits the installs that precede the delivery's table edits in the manifest. */
+        Runnable commitInstalls = () -> {};
+
         boolean startsHistory;
         volatile boolean isPublished;
 
@@ -65,6 +71,7 @@ public final class LogApplier implements ShardLog.Subscriber {
     private CompletableFuture<Void> lastPublication = CompletableFuture.completedFuture(null);
     private long firstDiscardedSlot = Long.MAX_VALUE;
     private long lastWriteNanos;
+    private int unflushedEditCount;
 
     public LogApplier(HostContext context, OwnedShard shard) {
         this.context = context;
@@ -85,6 +92,29 @@ public final class LogApplier implements ShardLog.Subscriber {
 
     public void handleManifestChange() {
         publisher.handleManifestChange();
+    }
+
+    /** Returns the schema after the last applied entry. Thread-safe. */
+    public TableSchema getSchema() {
+        return publisher.getSchema();
+    }
+
+    /** Returns whether the table and the manifest may differ by a table edit. No merge may be planned meanwhile. */
+    public boolean hasUnflushedEdits() {
+        return unflushedEditCount > 0;
+    }
+
+    /** Records that the manifest has {@code editCount} more table edits, which have removed {@code removedFiles} from it. */
+    void handleFlushedEdits(int editCount, List<FileMetadata> removedFiles) {
+        context.handleResult(
+                CompletableFuture.runAsync(
+                        () -> {
+                            if (!removedFiles.isEmpty()) {
+                                publisher.editTable(table -> table.removeDroppedFiles(removedFiles));
+                            }
+                        },
+                        shard::executeSerially),
+                _ -> unflushedEditCount -= editCount);
     }
 
     public long getLastWriteNanos() {
@@ -165,6 +195,12 @@ public final class LogApplier implements ShardLog.Subscriber {
         shard.getBacklog().addUnflushedRows(rowCount, expandedBytes);
         lastWriteNanos = position.arrivalNanos();
         addDelivery(delivery);
+        delivery.tableEditCount = (int) batches.stream().filter(ShardLog::isTableEdit).count();
+        if (delivery.tableEditCount > 0) {
+            unflushedEditCount += delivery.tableEditCount;
+            delivery.commitInstalls = shard.getJobs().fenceJobsForTableEdit();
+            runAfterDeliveries(() -> {});
+        }
     }
 
     private void addDelivery(Delivery delivery) {
@@ -214,8 +250,21 @@ public final class LogApplier implements ShardLog.Subscriber {
         for (Delivery delivery = unpublishedDeliveries.poll();
                 delivery != null;
                 delivery = unpublishedDeliveries.poll()) {
-            deliveries.add(delivery);
+            if (delivery.tableEditCount == 0) {
+                deliveries.add(delivery);
+            } else {
+                // The history derives the states within a group from sequences, and a table edit has none.
+                publishGroup(deliveries);
+                deliveries.clear();
+                Runnable commitInstalls = delivery.commitInstalls;
+                publisher.editTable(_ -> commitInstalls.run());
+                publishGroup(List.of(delivery));
+            }
         }
+        publishGroup(deliveries);
+    }
+
+    private void publishGroup(List<Delivery> deliveries) {
         if (deliveries.stream().anyMatch(delivery -> !delivery.newEntries.isEmpty())) {
             deliveries.getFirst().commit = publishEntries(deliveries);
         }

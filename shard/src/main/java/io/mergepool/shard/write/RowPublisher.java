@@ -1,5 +1,10 @@
 package io.mergepool.shard.write;
 
+import io.mergepool.shard.wal.ShardLog;
+import io.mergepool.shard.wal.TableEdits;
+import io.mergepool.protocol.PartitionTombstone;
+import java.util.function.Consumer;
+import io.mergepool.format.TableSchema;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
@@ -55,6 +60,7 @@ final class RowPublisher {
     private final OwnedShard shard;
     private final LateRowFilter filter;
     private final RangeSet<Long> blindSequences = TreeRangeSet.create();
+    private volatile TableSchema schema;
     private volatile long committedSequence;
     private volatile long firstUnappliedSlot = Long.MAX_VALUE;
     /** Serial executor only. The tombstones up to this sequence reject no row. */
@@ -67,12 +73,18 @@ final class RowPublisher {
         this.shard = shard;
         this.committedSequence = shard.getManifest().getFlushedSequence();
         this.expiredSequence = shard.getManifest().getExpiredSequence();
+        this.schema = TableSchema.fromMessage(shard.getManifest().getSchema());
         this.filter = new LateRowFilter(context, shard.getManifest());
     }
 
     /** Returns the sequence of the last accepted row. Thread-safe. */
     long getCommittedSequence() {
         return committedSequence;
+    }
+
+    /** Returns the schema after the last applied entry. Thread-safe. */
+    TableSchema getSchema() {
+        return schema;
     }
 
     /** Returns whether the table lacks committed rows. Serial executor only. */
@@ -95,9 +107,10 @@ final class RowPublisher {
         long firstSequence = committedSequence + 1;
         List<byte[]> blocks = new ArrayList<>();
         Deque<Integer> acceptedCounts = new ArrayDeque<>();
+        TableEdits edits = new TableEdits(new ArrayList<>(), new ArrayList<>());
         if (firstUnappliedSlot == Long.MAX_VALUE) {
             try {
-                applyEntries(entries, blocks, acceptedCounts);
+                applyEntries(position, entries, blocks, acceptedCounts, edits);
             } catch (RuntimeException error) {
                 handleFilterError(position, error);
             }
@@ -135,7 +148,7 @@ final class RowPublisher {
             context.metrics.acknowledgedRows.increment((double) loggedRowCount);
         }
         return new Publication(
-                new Commit(position, firstSequence, blocks, rowCount, expandedBytes, requests, expiredSequence),
+                new Commit(position, firstSequence, blocks, rowCount, expandedBytes, requests, expiredSequence, edits),
                 lastSequences.build());
     }
 
@@ -168,9 +181,14 @@ final class RowPublisher {
     }
 
     /** Adds the blocks to flush to {@code blocks}, and the accepted row count of each entry with rows to {@code acceptedCounts}. */
-    private void applyEntries(List<LogEntry> entries, List<byte[]> blocks, Deque<Integer> acceptedCounts) {
+    private void applyEntries(LogPosition position, List<LogEntry> entries, List<byte[]> blocks, Deque<Integer> acceptedCounts, TableEdits edits) {
         List<byte[]> batches = new ArrayList<>();
         for (LogEntry entry : entries) {
+            if (ShardLog.isTableEdit(entry)) {
+                applyBatches(batches, null, blocks, acceptedCounts);
+                batches.clear();
+                applyTableEdit(entry, position.firstSlot(), edits);
+            }
             if (entry.getExpiredSequence() > expiredSequence || entry.hasSnapshot()) {
                 applyBatches(batches, null, blocks, acceptedCounts);
                 batches.clear();
@@ -183,6 +201,34 @@ final class RowPublisher {
             }
         }
         applyBatches(batches, null, blocks, acceptedCounts);
+    }
+
+    /** Applies {@code entry} and adds it to {@code edits}. */
+    private void applyTableEdit(LogEntry entry, long slot, TableEdits edits) {
+        if (entry.getKind() == LogEntry.Kind.EXTEND_SCHEMA) {
+            edits.schemas().add(entry.getSchema());
+            if (entry.getSchema().getColumnsCount() > schema.columns().size()) {
+                schema = TableSchema.fromMessage(entry.getSchema());
+                editTable(table -> table.extendSchema(schema));
+            }
+            return;
+        }
+        PartitionTombstone tombstone = PartitionTombstone.newBuilder().setPartitions(entry.getPartitions()).setMaxSequence(committedSequence).build();
+        edits.tombstones().add(tombstone);
+        filter.addTombstone(tombstone, slot);
+        editTable(table -> table.dropPartitions(tombstone));
+    }
+
+    /** Serial executor only. Does nothing if the table lacks committed rows. */
+    void editTable(Consumer<ShardTable> edit) {
+        if (tableError == null && shard.isLoaded()) {
+            try {
+                edit.accept(shard.getTable());
+            } catch (RuntimeException error) {
+                tableError = error;
+                shard.handleTableError(error);
+            }
+        }
     }
 
     private void applyBatches(

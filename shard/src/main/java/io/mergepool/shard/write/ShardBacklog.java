@@ -45,8 +45,8 @@ public final class ShardBacklog implements AutoCloseable {
     private final Backlog backlog;
     private final String tenantName;
     private final TenantUsage tenant;
-    private final TableSchema schema;
-    private final MemtableSize.Estimator estimator;
+    private TableSchema schema;
+    private MemtableSize.Estimator estimator;
     private final MemoryReservation memtableMemory;
     private final MemoryReservation metadataMemory;
     private final KeyMemory keyMemory;
@@ -220,6 +220,14 @@ public final class ShardBacklog implements AutoCloseable {
         unflushedRowCount -= rowCount;
         unflushedBytes -= expandedBytes;
         updateSize();
+    }
+
+    /** Call {@link #setFiles} afterwards. */
+    public void setSchema(TableSchema newSchema) {
+        if (newSchema.columns().size() > schema.columns().size()) {
+            schema = newSchema;
+            estimator = MemtableSize.createEstimator(newSchema);
+        }
     }
 
     /** Counts the files of the current manifest. */

@@ -1,5 +1,9 @@
 package io.mergepool.shard.write;
 
+import io.mergepool.format.batch.EncodedBatch;
+import io.mergepool.shard.wal.TableEdits;
+import io.mergepool.storage.ShardSnapshot;
+import java.util.stream.Stream;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.mergepool.common.SafetyRule;
@@ -49,6 +53,7 @@ public final class ShardFlusher {
     private final List<CompletableFuture<Void>> flushRequests = new ArrayList<>();
     private long waitingRowCount;
     private long waitingBytes;
+    private int waitingEditCount;
     private double waitingFraction;
 
     /** The size of the batches in waitingCommits and flushingCommits. */
@@ -93,14 +98,20 @@ public final class ShardFlusher {
         waitingCommits.add(commit);
         waitingRowCount += commit.rowCount();
         waitingBytes += commit.expandedBytes();
+        waitingEditCount += commit.edits().getCount();
         encodedBytes += sumEncodedBytes(List.of(commit));
         updateWaitingFraction();
-        if (waitingBytes >= TARGET_DELTA_BYTES) {
+        if (isFlushDue()) {
             startFlush();
         }
         if (commit.rowCount() > 0) {
             policy.flushLargestShards();
         }
+    }
+
+    /** Merges wait for the flush of a table edit. */
+    private boolean isFlushDue() {
+        return waitingBytes >= TARGET_DELTA_BYTES || waitingEditCount > 0;
     }
 
     private static long sumEncodedBytes(List<Commit> commits) {
@@ -180,13 +191,12 @@ public final class ShardFlusher {
             flushingCommits.add(commit);
             waitingRowCount -= commit.rowCount();
             waitingBytes -= commit.expandedBytes();
+            waitingEditCount -= commit.edits().getCount();
             flushBytes += commit.expandedBytes();
         }
         updateWaitingFraction();
         CompletableFuture<LedgerState> ledger = shard.getLedger().prepareCheckpoint(listFlushingRequests());
-        List<byte[]> encodedBatches = flushingCommits.stream()
-                .flatMap(commit -> commit.encodedBatches().stream())
-                .toList();
+        List<byte[]> encodedBatches = listUntruncatedBlocks();
         if (encodedBatches.isEmpty()) {
             context.handleResult(ledger, state -> recordFlush(null, state));
             return;
@@ -194,7 +204,7 @@ public final class ShardFlusher {
         flushingName =
                 createDeltaName(context, shard.getId(), shard.getManifest().getEpoch());
         // A release removes the shard's jobs, although the install of one may still be in flight.
-        replacedFiles = shard.isServing()
+        replacedFiles = shard.isServing() && !shard.getApplier().hasUnflushedEdits()
                 ? policy.selectReplacedFiles(shard.getManifest(), shard.getJobs(), flushBytes)
                 : List.of();
         if (replacedFiles.isEmpty()) {
@@ -213,6 +223,27 @@ public final class ShardFlusher {
                     replacedFiles = List.of();
                     uploadFile(encodedBatches, ledger);
                 });
+    }
+
+    private long getTruncatedSequence() {
+        return TableEdits.collectEdits(flushingCommits).findTruncatedSequence().orElse(0);
+    }
+
+    /** No block has rows from both sides of a table edit. */
+    private List<byte[]> listUntruncatedBlocks() {
+        long truncatedSequence = getTruncatedSequence();
+        List<byte[]> blocks = new ArrayList<>();
+        for (Commit commit : flushingCommits) {
+            long sequence = commit.firstSequence();
+            for (byte[] block : commit.encodedBatches()) {
+                if (sequence > truncatedSequence) {
+                    blocks.add(block);
+                } else {
+                    sequence += new EncodedBatch(block, 0, block.length).getRowCount();
+                }
+            }
+        }
+        return blocks;
     }
 
     private List<byte[]> prependBlocks(List<FileMetadata> files, List<byte[]> encodedBatches) {
@@ -241,7 +272,7 @@ public final class ShardFlusher {
                 });
     }
 
-    /** Returns {@code manifest} as if the rows of replacedFiles had not been flushed. */
+    /** Returns {@code manifest} without replacedFiles, and with the flushed_sequence that the running flush's file follows. */
     private Manifest removeReplacedFiles(Manifest manifest) {
         Set<String> names = getReplacedFileNames();
         List<FileMetadata> otherFiles = manifest.getFilesList().stream()
@@ -251,7 +282,7 @@ public final class ShardFlusher {
         return manifest.toBuilder()
                 .clearFiles()
                 .addAllFiles(otherFiles)
-                .setFlushedSequence(manifest.getFlushedSequence() - KeyRanges.sumRows(replacedFiles))
+                .setFlushedSequence(Math.max(getTruncatedSequence(), manifest.getFlushedSequence() - KeyRanges.sumRows(replacedFiles)))
                 .build();
     }
 
@@ -263,11 +294,32 @@ public final class ShardFlusher {
 
     /** @param file null if the flushed commits have no row */
     private void recordFlush(@Nullable FileMetadata file, LedgerState ledger) {
+        ManifestEdits edits = new ManifestEdits(TableEdits.collectEdits(flushingCommits));
+        if (!edits.hasPartitionTombstones()) {
+            swapManifest(file, ledger, edits);
+            return;
+        }
+        List<FileMetadata> files = Stream.concat(shard.getManifest().getFilesList().stream(), Stream.ofNullable(file)).toList();
+        context.handleResult(
+                context.computeInBackground(() -> {
+                    try (ShardSnapshot snapshot = shard.getTable().acquireSnapshot()) {
+                        edits.computeOverlaps(snapshot, files);
+                        return edits;
+                    }
+                }),
+                _ -> swapManifest(file, ledger, edits),
+                error -> {
+                    LOGGER.warn("Cannot find the dropped files of {}", StoredManifest.describeShard(shard.getManifest()), error);
+                    swapManifest(file, ledger, edits);
+                });
+    }
+
+    private void swapManifest(@Nullable FileMetadata file, LedgerState ledger, ManifestEdits edits) {
         if (isCancelled) {
             return;
         }
         UnaryOperator<Manifest> addFile =
-                manifest -> file == null ? manifest : StoredManifest.addDeltaFile(removeReplacedFiles(manifest), file);
+                manifest -> edits.applyEdits(file == null ? removeReplacedFiles(manifest) : StoredManifest.addDeltaFile(removeReplacedFiles(manifest), file));
         shard.getManifestWriter()
                 .editManifest(
                         manifest -> StoredManifest.setNextSlot(
@@ -283,11 +335,16 @@ public final class ShardFlusher {
                             if (file != null) {
                                 shard.getJobs().replaceInputs(getReplacedFileNames(), file);
                             }
-                            finishFlush();
+                            finishFlush(edits.getRemovedFiles());
                         });
     }
 
-    private void finishFlush() {
+    private void finishFlush(List<FileMetadata> droppedFiles) {
+        int editCount = TableEdits.collectEdits(flushingCommits).getCount();
+        if (editCount > 0) {
+            shard.getCollector().addCandidates(KeyRanges.getNames(droppedFiles));
+            shard.getApplier().handleFlushedEdits(editCount, droppedFiles);
+        }
         // The manifest's delta files are counted by the shard.
         flushingCommits.forEach(
                 commit -> shard.getBacklog().removeUnflushedRows(commit.rowCount(), commit.expandedBytes()));
@@ -300,7 +357,7 @@ public final class ShardFlusher {
     }
 
     private void continueFlushing() {
-        if (!flushRequests.isEmpty() || waitingBytes >= TARGET_DELTA_BYTES) {
+        if (!flushRequests.isEmpty() || isFlushDue()) {
             startFlush();
         }
         if (isCancelled || !isFlushing()) {

@@ -69,12 +69,16 @@ public final class ClusteredRows extends Segment {
         this.pageDirectory = pages.isEmpty() ? null : new KeyDirectory(firstKeys);
     }
 
-    /** Creates a copy with its own bitmap and locations. */
-    ClusteredRows(ClusteredRows original) {
+    /** Creates a copy with its own bitmap and locations, and NULLs in the columns that {@code schema} adds. */
+    ClusteredRows(ClusteredRows original, TableSchema schema) {
         super(NEXT_LOCATION.getAndAdd(MAX_ROW_COUNT), original.visibleBits.clone());
         this.keyColumnIndexes = original.keyColumnIndexes;
         this.keyCodec = original.keyCodec;
-        this.columnPages = original.columnPages;
+        this.columnPages = Arrays.copyOf(original.columnPages, schema.columns().size());
+        for (int index = original.columnPages.length; index < columnPages.length; index++) {
+            columnPages[index] = new ColumnPage[columnPages[0].length];
+            Arrays.fill(columnPages[index], MemoryColumn.getNullPage(schema.columns().get(index).type().isBytes()));
+        }
         this.rowCount = original.rowCount;
         this.memoryBytes = original.memoryBytes;
         this.averageRowBytes = original.averageRowBytes;

@@ -125,8 +125,8 @@ public final class MemoryChunk extends Segment implements IntFunction<ColumnPage
         openColumns = NO_COLUMNS;
     }
 
-    /** Creates a copy with its own bitmaps. No row may be appended to {@code original} afterwards. */
-    MemoryChunk(MemoryChunk original, UnaryOperator<ClusteredRows> getClusteredCopy) {
+    /** Creates a copy with its own bitmaps, and NULLs in the columns that {@code types} adds. No row may be appended to {@code original} afterwards. */
+    MemoryChunk(MemoryChunk original, List<ColumnType> types, UnaryOperator<ClusteredRows> getClusteredCopy) {
         super(original.firstLocation, original.visibleBits.clone());
         tombstoneBits = original.tombstoneBits.clone();
         clusteredRows = original.clusteredRows == null ? null : getClusteredCopy.apply(original.clusteredRows);
@@ -139,9 +139,20 @@ public final class MemoryChunk extends Segment implements IntFunction<ColumnPage
         keyCount = original.keyCount;
         appendedRowCount = original.appendedRowCount;
         averageRowBytes = original.averageRowBytes;
-        sealedPages = original.sealedPages;
         sealedBytes = original.sealedBytes;
-        openColumns = original.openColumns;
+        MemoryColumn[] columns = original.openColumns;
+        if (columns.length > 0) {
+            columns = Arrays.copyOf(columns, types.size());
+            for (int index = original.openColumns.length; index < columns.length; index++) {
+                columns[index] = columns[0].createNullColumn(types.get(index).isBytes());
+            }
+        } else if (clusteredRows == null) {
+            sealedPages = Arrays.copyOf(original.sealedPages, types.size());
+            for (int index = original.sealedPages.length; index < sealedPages.length; index++) {
+                sealedPages[index] = MemoryColumn.getNullPage(types.get(index).isBytes());
+            }
+        }
+        openColumns = columns;
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.mergepool.storage.memtable;
 
+import io.mergepool.storage.scan.ScanBuffers;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.encoding.BytesDictionary;
@@ -96,6 +97,17 @@ final class MemoryColumn {
             entryCount = 1;
         }
         page = createPage();
+    }
+
+    static ColumnPage getNullPage(boolean isBytes) {
+        return (isBytes ? NULL_STRINGS_PAGE : NULL_LONGS_PAGE).page();
+    }
+
+    /** Returns a new column with as many rows as this one, all NULL. */
+    MemoryColumn createNullColumn(boolean hasBytes) {
+        MemoryColumn column = new MemoryColumn(hasBytes, rowCount, null);
+        column.appendRows(getNullPage(hasBytes).gatherRows(new int[rowCount], rowCount, new ScanBuffers()), 0, 0, rowCount);
+        return column;
     }
 
     /** Returns a page that holds at least the rows published so far. */

@@ -1,5 +1,6 @@
 package io.mergepool.storage.memtable;
 
+import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.key.DroppedPartitions;
@@ -61,7 +62,7 @@ public final class Memtable {
     /** Covers the rows that {@link #dropPartitions} has hidden. They count as tombstones without a version. */
     public final @Nullable DroppedPartitions droppedPartitions;
 
-    final TableSchema schema;
+    public final TableSchema schema;
     /** Element {@code i} is null or has the number {@code firstChunkNumber + i}. Later versions add elements. */
     private final @Nullable MemoryChunk[] chunks;
 
@@ -113,7 +114,7 @@ public final class Memtable {
                 previous.clusteredRuns,
                 runs,
                 unsortedSequence,
-                previous.droppedPartitions);
+                previous.droppedPartitions, previous.schema);
     }
 
     private Memtable(
@@ -124,10 +125,10 @@ public final class Memtable {
             List<ClusteredRun> clusteredRuns,
             List<MemoryRun> runs,
             long unsortedSequence,
-            @Nullable DroppedPartitions droppedPartitions) {
+            @Nullable DroppedPartitions droppedPartitions, TableSchema schema) {
         this.droppedPartitions = droppedPartitions;
         boolean isEmpty = sequences.getRangeCount() == 0;
-        this.schema = previous.schema;
+        this.schema = schema;
         this.sequences = sequences;
         this.lastSequence =
                 Math.max(previous.lastSequence, isEmpty ? -1 : sequences.getEnd(sequences.getRangeCount() - 1) - 1);
@@ -309,7 +310,7 @@ public final class Memtable {
                 retainClusteredRuns(clusteredRuns, remainingSequences),
                 retainRuns(remainingSequences),
                 unsortedSequence,
-                droppedPartitions);
+                droppedPartitions, schema);
         listChunks(remainingSequences)
                 .forEach(chunk -> retained.chunks[retained.getChunkIndex(chunk.firstLocation)] = chunk.retainRows(
                         schema,
@@ -346,31 +347,40 @@ public final class Memtable {
                 retainClusteredRuns(newClusteredRuns, sequences),
                 retainRuns(sequences.intersectRange(job.endSequence, Long.MAX_VALUE)),
                 unsortedSequence,
-                droppedPartitions);
+                droppedPartitions, schema);
     }
 
     /**
-     * Returns a version for another table, in which the rows of {@code range} are hidden. It shares the values but not
+     * Returns a version in which the rows of {@code range} are hidden. It shares the values but not
      * the bitmaps, so the snapshots of this version keep their rows. This must be the latest version, and stay so.
      *
      * @param dropped the partition tombstones of the rows' delta files
      */
     public Memtable dropPartitions(PartitionRange range, @Nullable DroppedPartitions dropped) {
+        Memtable copy = createCopy(schema, dropped);
+        new PartitionDeleter(copy, range).deleteRows();
+        return copy;
+    }
+
+    /** Like {@link #dropPartitions}, but hides no row. The columns that {@code newSchema} adds are NULL. */
+    public Memtable createCopy(TableSchema newSchema) {
+        return createCopy(newSchema, droppedPartitions);
+    }
+
+    private Memtable createCopy(TableSchema newSchema, @Nullable DroppedPartitions dropped) {
+        List<ColumnType> types = newSchema.getColumnTypes();
         Map<ClusteredRows, ClusteredRows> copies = new IdentityHashMap<>();
         List<ClusteredRun> copiedRuns = new ArrayList<>();
         for (ClusteredRun run : clusteredRuns) {
-            ClusteredRows rows = new ClusteredRows(run.rows());
+            ClusteredRows rows = new ClusteredRows(run.rows(), newSchema);
             copies.put(run.rows(), rows);
             copiedRuns.add(new ClusteredRun(run.index(), rows, run.sequenceCount(), run.retainedBits()));
         }
         @Nullable MemoryChunk[] copiedChunks = new MemoryChunk[chunks.length];
         listChunks()
                 .forEach(chunk -> copiedChunks[getChunkIndex(chunk.firstLocation)] =
-                        new MemoryChunk(chunk, rows -> Objects.requireNonNull(copies.get(rows))));
-        Memtable copy =
-                new Memtable(this, sequences, removalCount, copiedChunks, copiedRuns, runs, unsortedSequence, dropped);
-        new PartitionDeleter(copy, range).deleteRows();
-        return copy;
+                        new MemoryChunk(chunk, types, rows -> Objects.requireNonNull(copies.get(rows))));
+        return new Memtable(this, sequences, removalCount, copiedChunks, copiedRuns, runs, unsortedSequence, dropped, newSchema);
     }
 
     /** Returns the ascending sequences of the visible rows and tombstones, which hide the older rows of their keys. */

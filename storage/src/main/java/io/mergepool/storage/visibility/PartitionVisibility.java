@@ -108,9 +108,9 @@ public final class PartitionVisibility {
         return droppedSequences;
     }
 
-    /** Starts at the newest row, because the oldest partitions are usually dropped first. */
-    private static boolean hasOnlyDroppedRows(ShardSnapshot snapshot, FileMetadata delta) {
-        if (!snapshot.memoryRows.sequences.containsRange(delta.getMinSequence(), delta.getMaxSequence() + 1)) {
+    /** Returns whether the tombstones of {@code delta} cover all its rows. Starts at the newest row, because the oldest partitions are usually dropped first. */
+    public static boolean hasOnlyDroppedRows(ShardSnapshot snapshot, FileMetadata delta) {
+        if (delta.getDroppedPartitionsCount() == 0 || !snapshot.memoryRows.sequences.containsRange(delta.getMinSequence(), delta.getMaxSequence() + 1)) {
             return false;
         }
         DroppedPartitions dropped =

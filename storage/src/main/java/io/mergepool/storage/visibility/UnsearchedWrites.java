@@ -69,6 +69,16 @@ public final class UnsearchedWrites {
         return count;
     }
 
+    /** Runs {@code task} while no search runs, and returns those of {@code ranges} that are unsearched at that time. */
+    long[] listSequences(SequenceRanges ranges, Runnable task) {
+        synchronized (searchLock) {
+            task.run();
+            synchronized (this) {
+                return Arrays.stream(sequences, startIndex, startIndex + count).filter(ranges::containsSequence).toArray();
+            }
+        }
+    }
+
     public boolean hasWriteUpTo(long lastSequence) {
         return minSequence <= lastSequence;
     }

@@ -1,5 +1,7 @@
 package io.mergepool.storage.visibility;
 
+import io.mergepool.format.key.PartitionRanges;
+import io.mergepool.protocol.PartitionTombstone;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -56,6 +58,7 @@ public final class VersionFilter {
     private final BatchKeyIndex index;
     private final long expiredSequence;
     private final ValueReader values;
+    private List<PartitionTombstone> unflushedTombstones = List.of();
 
     // The latest row found so far, by the first row of its key in the batch. Sequences are 0 if there is none.
     private final long[] versions;
@@ -112,6 +115,22 @@ public final class VersionFilter {
             searchRun(runs.get(runIndex), maxVersion);
         }
         readFileRows(/* needsSequences= */ statementSnapshot != null);
+    }
+
+    /** Sets the partition tombstones that the arguments of later calls of {@link #searchFile} and {@link #searchRows} lack. */
+    public void setUnflushedTombstones(List<PartitionTombstone> partitionTombstones) {
+        unflushedTombstones = partitionTombstones;
+    }
+
+    private boolean hasUnflushedTombstone(int rowIndex, long sequence) {
+        for (PartitionTombstone tombstone : unflushedTombstones) {
+            if (sequence <= tombstone.getMaxSequence()
+                    && (DroppedPartitions.isTruncation(tombstone)
+                            || new PartitionRanges(schema).containsRow(tombstone.getPartitions(), rows.columns().get(schema.partitionColumnIndex().orElseThrow()), rowIndex))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Searches one base file of a shard whose rows are not in memory. The file may be closed afterwards. */
@@ -185,7 +204,7 @@ public final class VersionFilter {
         sequences[rowIndex] = sequence;
         versions[rowIndex] = version;
         tombstones[rowIndex] = isTombstone;
-        hasVersion[rowIndex] = !isDropped
+        hasVersion[rowIndex] = !isDropped && !hasUnflushedTombstone(rowIndex, sequence)
                 && !(isTombstone
                         && sequence <= expiredSequence
                         && SafetyRule.EXPIRED_TOMBSTONE_REJECTS_NO_ROW.isEnforced());

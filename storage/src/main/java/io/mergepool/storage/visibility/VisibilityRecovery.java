@@ -1,5 +1,6 @@
 package io.mergepool.storage.visibility;
 
+import org.jspecify.annotations.Nullable;
 import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.vector.BytesVector;
@@ -39,6 +40,11 @@ public final class VisibilityRecovery {
                         || !findNewerFiles(file, file.getKeyBounds(0, file.reader.getPageCount()))
                                 .isEmpty())
                 .toList();
+    }
+
+    @Nullable
+    Long findCoveredSequence(BaseFile file) {
+        return coveredSequences.get(file);
     }
 
     private boolean hasVisibleTombstones(BaseFile file) {

@@ -1,5 +1,8 @@
 package io.mergepool.storage.visibility;
 
+import io.mergepool.storage.file.FileSet;
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.mergepool.common.ErrorCode;
@@ -79,6 +82,56 @@ public final class VisibilityResolver {
             recovery = newRecovery;
             for (int pageIndex = 0; pageIndex < file.reader.getPageCount(); pageIndex++) {
                 getOrAddPage(file, pageIndex).needsRecovery = true;
+            }
+        }
+    }
+
+    public synchronized SnapshotStart getSnapshotStart() {
+        return snapshotStart;
+    }
+
+    /** See {@link VisibilityState#copyState}. No other thread has {@code target} yet. */
+    synchronized void copyBitmaps(VisibilityResolver target, FileSet fileSet, Map<BaseFile, BaseFile> originalsByCopy, Memtable rows) {
+        Map<BaseFile, Long> coveredSequences = new HashMap<>();
+        for (BaseFile file : fileSet.files) {
+            BaseFile original = requireNonNull(originalsByCopy.get(file));
+            file.copyVisibleBits(original);
+            boolean hasNewTombstone = !file.metadata.getDroppedPartitionsList().equals(original.metadata.getDroppedPartitionsList());
+            boolean wasRecovered = true;
+            for (int pageIndex = 0; pageIndex < file.reader.getPageCount(); pageIndex++) {
+                UnresolvedPages.Page page = original.unresolvedPages.findPage(pageIndex);
+                if (page != null) {
+                    wasRecovered &= !page.needsRecovery || page.failureCause != null;
+                    target.copyPage(file, pageIndex, page, rows);
+                }
+                if (hasNewTombstone) {
+                    target.getOrAddPage(file, pageIndex).needsRecovery = true;
+                }
+            }
+            Long coveredSequence = wasRecovered ? Long.valueOf(Long.MAX_VALUE) : requireNonNull(recovery).findCoveredSequence(original);
+            if (coveredSequence != null) {
+                coveredSequences.put(file, coveredSequence);
+            }
+        }
+        if (target.unresolvedPageCount > 0) {
+            target.memtable = rows;
+            target.recovery = new VisibilityRecovery(fileSet, coveredSequences);
+        }
+    }
+
+    private void copyPage(BaseFile file, int pageIndex, UnresolvedPages.Page original, Memtable rows) {
+        if (original.failureCause != null) {
+            getOrAddPage(file, pageIndex);
+            abandonPage(file, pageIndex, original.failureCause);
+            return;
+        }
+        if (original.needsRecovery) {
+            getOrAddPage(file, pageIndex).needsRecovery = true;
+        }
+        for (int writeIndex = original.appliedWriteCount; writeIndex < original.writeCount; writeIndex++) {
+            long sequence = original.getSequence(writeIndex, rows.lastSequence);
+            if (rows.sequences.containsSequence(sequence)) {
+                getOrAddPage(file, pageIndex).addWrite(sequence);
             }
         }
     }
