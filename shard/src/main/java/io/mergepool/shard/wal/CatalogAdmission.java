@@ -7,6 +7,7 @@ import io.mergepool.protocol.CatalogChange;
 import io.mergepool.protocol.CatalogEdit;
 import io.mergepool.protocol.CommitRecord;
 import io.mergepool.protocol.CommitRequest;
+import io.mergepool.protocol.TenantTable;
 import io.mergepool.shard.catalog.CatalogEditor;
 import io.mergepool.shard.catalog.CatalogPreconditions;
 import io.mergepool.shard.catalog.StreamCatalog;
@@ -20,11 +21,13 @@ final class CatalogAdmission {
     private final LeaderTerm term;
     private final LeaderCatalog catalog;
     private final SlotPipeline pipeline;
+    private final TableEditLogger tableEdits;
 
-    CatalogAdmission(LeaderTerm term, LeaderCatalog catalog, SlotPipeline pipeline) {
+    CatalogAdmission(LeaderTerm term, LeaderCatalog catalog, SlotPipeline pipeline, TableEditLogger tableEdits) {
         this.term = term;
         this.catalog = catalog;
         this.pipeline = pipeline;
+        this.tableEdits = tableEdits;
     }
 
     long getCommittedVersion() {
@@ -50,13 +53,14 @@ final class CatalogAdmission {
         CommitRecord record = request.getRecord();
         Optional<CatalogChange> change = CatalogEditor.evaluateEdit(
                 latest, record.getTenantName(), record.getTenantId(), request.getCatalogEdit());
-        if (request.getCatalogEdit().hasAddColumn() || request.getCatalogEdit().hasDropPartitions()) {
-            throw new MergepoolException(
-                    ErrorCode.INVALID_ARGUMENT,
-                    "The log has no shard entry for change="
-                            + request.getCatalogEdit().getChangeCase());
-        }
+        change.ifPresent(present -> present.getTenant().getTablesList().forEach(this::checkLogEnd));
         return change;
+    }
+
+    private void checkLogEnd(TenantTable table) {
+        tableEdits.findShardBeyondLog(table.getTableId(), table.getShardCount()).ifPresent(shard -> {
+            throw term.createRollbackError(pipeline.getOpenSlot(), shard);
+        });
     }
 
     /** Returns whether {@code edit} frees space or concerns a token, and is small enough for the reserve of a full store. */
@@ -84,5 +88,15 @@ final class CatalogAdmission {
     /** Adds {@code change}, and the entries for its table's shards, to the open slot. */
     void logChange(CatalogEdit edit, CatalogChange change, boolean mayUseReserve) {
         pipeline.addCatalogChange(change, mayUseReserve);
+        if (edit.hasAddColumn()) {
+            TenantTable table = change.getTenant().getTables(0);
+            tableEdits.logSchemaExtension(table.getTableId(), table.getShardCount(), table.getSchema());
+        } else if (edit.hasDropPartitions()) {
+            TenantTable table = change.getTenant().getTables(0);
+            tableEdits.logPartitionDrop(
+                    table.getTableId(),
+                    table.getShardCount(),
+                    edit.getDropPartitions().getPartitions());
+        }
     }
 }

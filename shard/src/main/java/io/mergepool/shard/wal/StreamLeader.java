@@ -147,7 +147,7 @@ final class StreamLeader {
                 shards,
                 pipeline,
                 index,
-                new CatalogAdmission(term, catalog, pipeline),
+                new CatalogAdmission(term, catalog, pipeline, new TableEditLogger(shards, pipeline)),
                 new OwnerDemands(term, localDemandListener));
         StreamAdmission admission = new StreamAdmission(term, shards, pipeline, commits);
         parts = new Parts(
