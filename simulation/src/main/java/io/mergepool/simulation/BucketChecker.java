@@ -1,5 +1,20 @@
 package io.mergepool.simulation;
 
+import io.mergepool.format.key.PartitionRanges;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.function.BinaryOperator;
+import java.util.Comparator;
+import java.util.NavigableMap;
+import io.mergepool.protocol.ShardLogState;
+import io.mergepool.protocol.ScalarValue;
+import io.mergepool.protocol.LogEntry;
+import io.mergepool.protocol.LogSection;
+import io.mergepool.protocol.PartitionRange;
+import io.mergepool.format.vector.Values;
 import com.google.common.collect.Maps;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.DeltaFile;
@@ -43,6 +58,10 @@ final class BucketChecker implements SimulatedBucket.Listener {
         final Map<Long, Predicate<Long>> expectedDrops = new TreeMap<>();
     }
 
+    private record SlotDrops(String key, ListMultimap<ShardId, PartitionRange> ranges) {}
+
+    private static final Pattern SLOT_KEY = Pattern.compile(".*/wal/\\D*(\\d+)/(?:slots|copies)/(.*)");
+
     private final SimulatedCluster cluster;
     private final Simulator simulator;
     private final SimulatedBucket bucket;
@@ -53,6 +72,9 @@ final class BucketChecker implements SimulatedBucket.Listener {
     private final Set<String> revokedNodeIds = new HashSet<>();
     /** The earliest simulated time at which an observer may consider each stored lease expired. */
     private final Map<String, Long> expiryNanosByNodeId = new TreeMap<>();
+
+    /** The DROP_PARTITIONS entries of each stored slot, by stream and slot. Of several terms, the highest counts. */
+    private final Map<Integer, NavigableMap<Long, SlotDrops>> dropsByStream = new TreeMap<>();
 
     private int installCount;
 
@@ -110,6 +132,7 @@ final class BucketChecker implements SimulatedBucket.Listener {
 
     @Override
     public void handleWrite(String key, byte[] body) {
+        recordLoggedDrops(key, body);
         if (key.endsWith("/manifest")) {
             Manifest manifest = StoredMessages.decodeMessage(key, body, Manifest.parser());
             if (!cluster.manifestDamage.isOutdatedWrite(manifest)) {
@@ -154,12 +177,61 @@ final class BucketChecker implements SimulatedBucket.Listener {
         }
     }
 
+    private void recordLoggedDrops(String key, byte[] body) {
+        Matcher matcher = SLOT_KEY.matcher(key);
+        if (!matcher.matches() || body.length == StoredMessages.ENVELOPE_BYTES) {
+            return;
+        }
+        SlotDrops drops = new SlotDrops(matcher.group(2), ArrayListMultimap.create());
+        for (LogSection section : StoredMessages.decodeMessage(key, body, LogSlot.parser()).getSectionsList()) {
+            section.getEntriesList().stream()
+                    .filter(entry -> entry.getKind() == LogEntry.Kind.DROP_PARTITIONS)
+                    .forEach(entry -> drops.ranges().put(section.getShard(), entry.getPartitions()));
+        }
+        dropsByStream.computeIfAbsent(Integer.parseInt(matcher.group(1)), _ -> new TreeMap<>())
+                .merge(BucketLayout.parseSlot(key), drops, BinaryOperator.maxBy(Comparator.comparing(SlotDrops::key)));
+    }
+
+    private boolean containsId(PartitionRange range, long id) {
+        ScalarValue day = Values.createScalar(id / TestTable.IDS_PER_DAY);
+        return range.equals(PartitionRange.getDefaultInstance())
+                || new PartitionRanges(cluster.table.schema()).computeOverlap(range, day, day) == PartitionRanges.Overlap.ALL;
+    }
+
+    /** Applies the drops in the slots that {@code manifest} covers first to the earlier flushes' rows. Returns whether there is one. */
+    private boolean applyFlushedDrops(ShardHistory history, Manifest manifest) {
+        ShardLogState previous = history.manifest.getLog();
+        long endSlot = manifest.getLog().getNextSlot();
+        List<PartitionRange> ranges = dropsByStream.getOrDefault(previous.getStreamIndex(), new TreeMap<>())
+                .subMap(Math.min(previous.getNextSlot(), endSlot), endSlot).values().stream()
+                .flatMap(drops -> drops.ranges().get(manifest.getShard()).stream()).toList();
+        ranges.forEach(range -> history.rows.keySet().removeIf(id -> containsId(range, id)));
+        return !ranges.isEmpty();
+    }
+
+    private void applyDeltaFile(ShardHistory history, FileMetadata file, byte[] body, long flushedSequence) {
+        List<Map.Entry<Long, Optional<TestTable.Row>>> changes = DeltaFile.read(body).blocks().stream().flatMap(block -> TestTable.listChanges(block).stream()).toList();
+        for (int index = 0; index < changes.size(); index++) {
+            long sequence = file.getMinSequence() + index;
+            long id = changes.get(index).getKey();
+            if (sequence > flushedSequence && file.getDroppedPartitionsList().stream().noneMatch(drop -> sequence <= drop.getMaxSequence() && containsId(drop.getPartitions(), id))) {
+                TestTable.applyChanges(history.rows, List.of(changes.get(index)));
+            }
+        }
+    }
+
     private void checkManifest(ShardHistory history, Manifest manifest) {
         checkPartitionDrops(history, manifest);
+        boolean hasDrop = applyFlushedDrops(history, manifest);
         List<FileMetadata> removed = new ArrayList<>(history.manifest.getFilesList());
         removed.removeAll(manifest.getFilesList());
         List<FileMetadata> added = new ArrayList<>(manifest.getFilesList());
         added.removeAll(history.manifest.getFilesList());
+        if (hasDrop) {
+            Set<String> markedNames = Sets.intersection(KeyRanges.getNames(removed), KeyRanges.getNames(added));
+            removed.removeIf(file -> markedNames.contains(file.getName()));
+            added.removeIf(file -> markedNames.contains(file.getName()));
+        }
         long flushedSequence = history.manifest.getFlushedSequence();
         LedgerStates.listRunNames(history.manifest.getLedger()).forEach(liveNames::remove);
         for (String name : LedgerStates.listRunNames(manifest.getLedger())) {
@@ -196,21 +268,17 @@ final class BucketChecker implements SimulatedBucket.Listener {
                 return;
             }
             if (file.getKind() == FileKind.DELTA) {
-                TestTable.applyChanges(
-                        history.rows,
-                        DeltaFile.read(body.get()).blocks().stream()
-                                .flatMap(block -> TestTable.listChanges(block).stream())
-                                .skip(Math.max(0, flushedSequence + 1 - file.getMinSequence()))
-                                .toList());
+                applyDeltaFile(history, file, body.get(), flushedSequence);
             }
         }
-        if (!manifest.getIsDropped() && (hasNewVisibility || !added.isEmpty() || !removed.isEmpty())) {
+        if (!manifest.getIsDropped() && (hasDrop || hasNewVisibility || !added.isEmpty() || !removed.isEmpty())) {
             // A flush may copy the rows of delta files into its own. checkFiles compares the rows.
             removed.removeIf(file -> file.getKind() == FileKind.DELTA
                     && added.stream()
                             .anyMatch(other -> other.getKind() == FileKind.DELTA
                                     && other.getMinSequence() <= file.getMinSequence()));
-            installCount += cluster.attemptChecker.checkInstalls(removed, added);
+            // A drop may remove the outputs of an install in the same swap.
+            installCount += hasDrop ? 0 : cluster.attemptChecker.checkInstalls(removed, added);
             checkFiles(history, FileMetadata.getDefaultInstance());
             if (manifest.hasVisibility()) {
                 checkFiles(history, manifest.getVisibility());

@@ -131,7 +131,7 @@ public final class ShardTable implements AutoCloseable {
             return Optional.empty();
         }
         return Optional.of(open(
-                schema,
+                getSchema(),
                 files,
                 checkpoint,
                 cache,
@@ -575,7 +575,7 @@ public final class ShardTable implements AutoCloseable {
     /** Returns the latest in-memory rows, or none once the table is closed. */
     public Memtable getMemtable() {
         synchronized (pins) {
-            return isClosed ? new Memtable(schema) : state.memoryRows();
+            return isClosed ? new Memtable(getSchema()) : state.memoryRows();
         }
     }
 

@@ -427,7 +427,7 @@ public final class ShardJobs {
                 shard.getCollector().requestSweep();
             }
         }
-        return () -> commits.forEach(Runnable::run);
+        return SafetyRule.QUEUED_INSTALL_PRECEDES_TABLE_EDIT.isEnforced() ? () -> commits.forEach(Runnable::run) : () -> {};
     }
 
     String describeJob(MergeJob job) {

@@ -116,7 +116,7 @@ final class StreamShard {
 
     /** Returns whether the shard, if it is in another stream or in none, must replay table edits when it joins this one. */
     boolean hasEditsForNextGeneration() {
-        return firstEditSlot.isPresent();
+        return firstEditSlot.isPresent() && SafetyRule.JOINING_SHARD_REPLAYS_TABLE_EDITS.isEnforced();
     }
 
     void restoreCredit(ShardCredit credit) {

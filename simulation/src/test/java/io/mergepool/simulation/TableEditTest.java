@@ -1,0 +1,269 @@
+package io.mergepool.simulation;
+
+import io.mergepool.protocol.CommitRequest;
+import io.mergepool.protocol.TenantPolicy;
+import io.mergepool.protocol.CatalogTenant;
+import io.mergepool.protocol.JobStatus;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.protocol.TenantTable;
+import io.mergepool.protocol.CatalogEdit;
+import io.mergepool.protocol.PartitionRange;
+import io.mergepool.shard.ledger.CommitRecords;
+import io.mergepool.format.key.PartitionRanges;
+import io.mergepool.storage.visibility.VisibilityVerifier;
+import io.mergepool.storage.ShardSnapshot;
+import io.mergepool.storage.ShardRead;
+import io.mergepool.common.SafetyRule;
+import io.mergepool.testsupport.DetectsRemoval;
+import io.mergepool.shard.write.BacklogBound;
+import io.mergepool.format.vector.Values;
+import static io.mergepool.simulation.ScriptedCluster.SHARD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import java.util.stream.IntStream;
+
+/** Catalog edits that owners apply from the log: added columns, truncations and partition drops. */
+class TableEditTest {
+    private static final int ALL_DAYS = -1;
+
+    private ScriptedCluster script;
+    private TestTable table;
+    private long lastBatchNumber;
+
+    private void startCluster(TestTable initialTable, int shardCount) {
+        table = initialTable;
+        script = new ScriptedCluster(new BacklogBound(1_000_000, 1L << 30, 10_000), table);
+        commitEdit(CatalogEdit.newBuilder().setCreateTenant(CatalogEdit.CreateTenant.newBuilder()
+                .setTokenHash(ByteString.copyFrom(new byte[32]))
+                .addImportedTables(TenantTable.newBuilder().setTableId(SHARD.getTableId()).setName("table").setShardCount(shardCount).setSchema(table.schema().toMessage()))));
+    }
+
+    private void startCluster() {
+        startCluster(TestTable.createTable(TestTable.Layout.PARTITIONED_BY_FIRST_KEY), 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {ALL_DAYS, 0})
+    @DetectsRemoval(SafetyRule.TABLE_EDIT_FENCES_JOBS)
+    void fencesRunningMergeWithoutNewEpoch(int day) {
+        startCluster();
+        script.upsertRows(1, 1, 2, 17, 18);
+        script.compactFully();
+        script.upsertRows(2, 2, 3, 18, 19);
+        ScriptedCluster.Attempt attempt = script.beginDeltaMerge().uploadOutputs();
+        script.upsertRows(3, 4, 20);
+        long epoch = script.getManifest().getEpoch();
+
+        dropDay(day);
+        script.upsertRows(4, 2);
+
+        assertThat(attempt.reportResult().getIsAccepted()).isFalse();
+        assertThat(script.getManifest().getEpoch()).isEqualTo(epoch);
+        script.verifyRows();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {ALL_DAYS, 0})
+    @DetectsRemoval(SafetyRule.QUEUED_INSTALL_PRECEDES_TABLE_EDIT)
+    void appliesDropWhileSwapOfInstallIsInFlight(int day) {
+        startCluster();
+        script.upsertRows(1, 1, 2, 17, 18);
+        ScriptedCluster.Attempt attempt = script.beginDeltaMerge().uploadOutputs();
+        setManifestOutage(true);
+        assertThat(attempt.reportResult().getIsAccepted()).isTrue();
+        script.simulator.advanceTime(Duration.ofMillis(500));
+
+        dropDay(day);
+        script.upsertRows(2, 2);
+        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
+        setManifestOutage(false);
+        attempt.waitForInstall();
+
+        script.verifyRows();
+    }
+
+    @Test
+    @DetectsRemoval(SafetyRule.NO_MERGE_BEFORE_TABLE_EDIT_IS_FLUSHED)
+    void plansNoMergeUntilManifestHasDrop() {
+        startCluster();
+        script.upsertRows(1, 1, 17);
+        script.requestCompaction(false);
+        setManifestOutage(true);
+
+        dropDay(0);
+        script.simulator.advanceTime(Duration.ofSeconds(3));
+
+        assertThat(script.owner.getStatus().getJobsList()).isEmpty();
+        setManifestOutage(false);
+        script.verifyRows();
+    }
+
+    @Test
+    @DetectsRemoval(SafetyRule.JOINING_SHARD_REPLAYS_TABLE_EDITS)
+    void keepsAddedColumnForShardThatWasNeverAttached() {
+        startCluster(TestTable.createTable(TestTable.Layout.STRING_KEY), 2);
+        ShardId lateShard = SHARD.toBuilder().setShardIndex(1).build();
+        script.simulator.waitForResult(script.owner.host.createShard(lateShard, "tenant", "table", table.schema()));
+        addColumn();
+        script.simulator.advanceTime(ScriptedCluster.COLLECTION_DURATION);
+        script.restartOwner();
+
+        script.simulator.waitForResult(script.owner.acquireShard(lateShard));
+
+        assertThat(script.owner.host.getSchema(lateShard)).isEqualTo(table.schema());
+    }
+
+    @Test
+    void appliesEditsThatWereLoggedForDeadOwner() {
+        startCluster();
+        script.upsertRows(1, 1, 17);
+        script.owner.process.kill();
+        script.owner = script.startNode("sender");
+
+        dropDay(0);
+        addColumn();
+        script.acquireOnNewNode("successor");
+
+        assertThat(script.owner.host.getSchema(SHARD)).isEqualTo(table.schema());
+        script.verifyRows();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {ALL_DAYS, 0})
+    void freesFilesAndBacklogWithoutMerge(int day) {
+        startCluster();
+        script.upsertRows(1, 1, 2);
+        script.compactFully();
+        script.upsertRows(2, 2, 3);
+        script.requestCompaction(false);
+        script.upsertRows(3, 4);
+
+        dropDay(day);
+        script.simulator.advanceTime(Duration.ofSeconds(5));
+
+        assertThat(script.listStoredFiles()).isEmpty();
+        assertThat(script.owner.getStatus().getBacklogRowCount()).isZero();
+        script.upsertRows(4, 2);
+        script.verifyRows();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {ALL_DAYS, 0})
+    void readsRowsAndSchemaOfEarlierPosition(int day) {
+        startCluster();
+        script.upsertRows(1, 1, 17);
+        script.compactFully();
+        script.upsertRows(2, 2, 18);
+        Map<Long, TestTable.Row> earlierRows = new TreeMap<>(script.expectedRows);
+        try (ShardRead read = script.owner.host.beginRead(List.of(SHARD))) {
+            long position = script.simulator.waitForResult(read.holdPosition());
+
+            dropDay(day);
+            addColumn();
+            script.upsertRows(3, 1, 17, 18);
+            script.simulator.advanceTime(Duration.ofSeconds(5));
+
+            ShardSnapshot snapshot = script.simulator.waitForResult(read.acquireSnapshots(position)).getFirst();
+            assertThat(snapshot.schema).isEqualTo(script.cluster.table.schema());
+            assertThat(TestTable.readRows(script.simulator, snapshot)).isEqualTo(earlierRows);
+        }
+        script.verifyRows();
+    }
+
+    static IntStream listSeeds() {
+        return IntStream.range(0, 24);
+    }
+
+    /** Odd seeds have a version column. Writes are not awaited at the owner, so they share deliveries and flushes with edits. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void equalsModelThroughMergesAndCrashes(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        TestTable initialTable = TestTable.createTable(TestTable.Layout.values()[seed % 3]);
+        boolean hasVersions = seed % 2 == 1;
+        startCluster(hasVersions ? initialTable.addVersioning(Duration.ofDays(1)) : initialTable, 1);
+        for (int step = 0; step < 150; step++) {
+            switch (random.nextInt(14)) {
+                case 0 -> dropDay(random.nextInt(4) == 0 || table.schema().partitionColumnIndex().isEmpty() ? ALL_DAYS : random.nextInt(3));
+                case 1 -> addColumn();
+                case 2 -> script.simulator.advanceTime(Duration.ofMillis(random.nextInt(4000)));
+                case 3 -> script.requestCompaction(random.nextInt(4) == 0);
+                case 4, 5 -> reportQueuedJob();
+                case 6 -> {
+                    script.simulator.advanceTime(Duration.ofMillis(random.nextInt(100)));
+                    if (random.nextBoolean()) {
+                        script.restartOwner();
+                    }
+                }
+                case 7 -> verifyTable();
+                default -> writeRandomRows(random, hasVersions);
+            }
+        }
+        verifyTable();
+        script.verifyRows();
+    }
+
+    private void verifyTable() {
+        script.simulator.waitForResult(script.owner.host.awaitAcknowledgedWrites(List.of(SHARD)));
+        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
+        try (ShardSnapshot snapshot = script.owner.host.acquireSnapshot(SHARD)) {
+            assertThat(VisibilityVerifier.verifySnapshot(snapshot)).isEqualTo(script.expectedRows.size());
+        }
+    }
+
+    private void reportQueuedJob() {
+        script.simulator.waitForResult(script.owner.host.awaitAcknowledgedWrites(List.of(SHARD)));
+        script.owner.getStatus().getJobsList().stream()
+                .filter(job -> job.getState() == JobStatus.State.QUEUED)
+                .findFirst()
+                .ifPresent(job -> assertThat(script.beginAttempt(job.getJob().getJobId()).uploadOutputs().reportResult().getRejectionCause()).isEmpty());
+    }
+
+    private void writeRandomRows(SplittableRandom random, boolean hasVersions) {
+        List<Map.Entry<Long, Optional<TestTable.Row>>> changes = random.longs(6, 0, 3 * TestTable.IDS_PER_DAY)
+                .mapToObj(id -> Map.entry(id, Optional.of(new TestTable.Row(
+                        random.nextLong(table.countAddedColumns() + 1L) * TestTable.VALUES_PER_WIDTH + random.nextInt(100), 0))
+                        .filter(_ -> hasVersions || random.nextInt(4) > 0)))
+                .toList();
+        script.simulator.waitForResult(script.commitRows(table.createBatch(changes)));
+        for (Map.Entry<Long, Optional<TestTable.Row>> change : changes) {
+            TestTable.Row current = script.expectedRows.get(change.getKey());
+            if (!hasVersions || current == null || current.value() <= change.getValue().orElseThrow().value()) {
+                TestTable.applyChanges(script.expectedRows, List.of(change));
+            }
+        }
+    }
+
+    private void dropDay(int day) {
+        PartitionRange range = day == ALL_DAYS ? PartitionRange.getDefaultInstance() : new PartitionRanges(table.schema()).selectValue(Values.createScalar(day));
+        commitEdit(CatalogEdit.newBuilder().setDropPartitions(CatalogEdit.DropPartitions.newBuilder().setPartitions(range)));
+        script.expectedRows.keySet().removeIf(id -> day == ALL_DAYS || id / TestTable.IDS_PER_DAY == day);
+    }
+
+    private void addColumn() {
+        table = table.addColumn();
+        commitEdit(CatalogEdit.newBuilder().setAddColumn(CatalogEdit.AddColumn.newBuilder().setIgnoresExisting(true).setColumn(table.schema().toMessage().getColumnsList().getLast())));
+    }
+
+    private void commitEdit(CatalogEdit.Builder edit) {
+        CatalogTenant tenant = CatalogTenant.newBuilder().setPolicy(TenantPolicy.newBuilder().setTenantName("tenant")).setTenantId("tenant".hashCode()).build();
+        CommitRequest request = CommitRequest.newBuilder()
+                .setRecord(CommitRecords.createIngestRecord(tenant, SHARD.getTableId(), ScriptedCluster.createRequestId("edits", ++lastBatchNumber), 0))
+                .setCatalogEdit(edit.setTableName("table"))
+                .build();
+        script.simulator.waitForResult(script.owner.host.commitRecord(0, request, _ -> {}));
+    }
+}
