@@ -55,10 +55,13 @@ class TableEditTest {
         startCluster(TestTable.createTable(TestTable.Layout.PARTITIONED_BY_FIRST_KEY), 1);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {ALL_DAYS, 0})
     @DetectsRemoval(SafetyRule.TABLE_EDIT_FENCES_JOBS)
-    void fencesRunningMergeWithoutNewEpoch(int day) {
+    void fencesRunningMergeWithoutNewEpoch() {
+ verifyDropDuringMerge(0);
+ verifyDropDuringMerge(ALL_DAYS);
+}
+
+ private void verifyDropDuringMerge(int day) {
         startCluster();
         script.upsertRows(1, 1, 2, 17, 18);
         script.compactFully();
@@ -75,43 +78,44 @@ class TableEditTest {
         script.verifyRows();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {ALL_DAYS, 0})
     @DetectsRemoval(SafetyRule.QUEUED_INSTALL_PRECEDES_TABLE_EDIT)
-    void appliesDropWhileSwapOfInstallIsInFlight(int day) {
+    void appliesDropWhileSwapOfInstallIsInFlight() {
+ verifyDropDuringSwap(0);
+ verifyDropDuringSwap(ALL_DAYS);
+}
+
+ private void verifyDropDuringSwap(int day) {
         startCluster();
         script.upsertRows(1, 1, 2, 17, 18);
         ScriptedCluster.Attempt attempt = script.beginDeltaMerge().uploadOutputs();
-        setManifestOutage(true);
+        script.injectManifestFault(SimulatedBucket.Fault.HOLD);
         assertThat(attempt.reportResult().getIsAccepted()).isTrue();
         script.simulator.advanceTime(Duration.ofMillis(500));
 
         dropDay(day);
         script.upsertRows(2, 2);
         assertThat(script.queryRows()).isEqualTo(script.expectedRows);
-        setManifestOutage(false);
+        script.cluster.bucket.releaseHeldRequests();
         attempt.waitForInstall();
 
         script.verifyRows();
     }
 
-    @Test
     @DetectsRemoval(SafetyRule.NO_MERGE_BEFORE_TABLE_EDIT_IS_FLUSHED)
     void plansNoMergeUntilManifestHasDrop() {
         startCluster();
         script.upsertRows(1, 1, 17);
         script.requestCompaction(false);
-        setManifestOutage(true);
+        script.injectManifestFault(SimulatedBucket.Fault.HOLD);
 
         dropDay(0);
         script.simulator.advanceTime(Duration.ofSeconds(3));
 
         assertThat(script.owner.getStatus().getJobsList()).isEmpty();
-        setManifestOutage(false);
+        script.cluster.bucket.releaseHeldRequests();
         script.verifyRows();
     }
 
-    @Test
     @DetectsRemoval(SafetyRule.JOINING_SHARD_REPLAYS_TABLE_EDITS)
     void keepsAddedColumnForShardThatWasNeverAttached() {
         startCluster(TestTable.createTable(TestTable.Layout.STRING_KEY), 2);

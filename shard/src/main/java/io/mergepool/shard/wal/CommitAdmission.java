@@ -1,5 +1,6 @@
 package io.mergepool.shard.wal;
 
+import io.mergepool.protocol.CatalogEdit;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -288,8 +289,13 @@ final class CommitAdmission {
         if (commit.record.hasRequest()) {
             pipeline.addRecord(commit.repeatCheck.createLoggedRecord(), commit.mayUseReserve());
         }
-        commit.catalogChange.ifPresent(change ->
-                catalog.logChange(commit.request.getCommit().getCatalogEdit(), change, commit.mayUseReserve()));
+        commit.catalogChange.ifPresent(change -> {
+            CatalogEdit edit = commit.request.getCommit().getCatalogEdit();
+            catalog.logChange(edit, change, commit.mayUseReserve());
+            if (edit.hasDropPartitions()) {
+                recordTableChange(change.getTenant().getTables(0).getTableId());
+            }
+        });
         addEntries(commit, commit.batches, claim);
         pipeline.runAfterCommit(
                 () -> answerCommit(commit, LogResponse.newBuilder().setOutcome(commit.record.getOutcome())));
