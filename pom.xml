@@ -25,6 +25,7 @@
     <module>query</module>
     <module>sql</module>
     <module>frontend</module>
+    <module>postgres</module>
     <module>pool-client</module>
     <module>node</module>
     <module>scheduler</module>
@@ -304,6 +305,17 @@
       <dependency>
         <groupId>io.mergepool</groupId>
         <artifactId>mergepool-frontend</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.postgresql</groupId>
+        <artifactId>postgresql</artifactId>
+        <version>42.7.13</version>
+        <scope>test</scope>
+      </dependency>
+      <dependency>
+        <groupId>io.mergepool</groupId>
+        <artifactId>mergepool-postgres</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -24,6 +24,14 @@
     </dependency>
     <dependency>
       <groupId>io.mergepool</groupId>
+      <artifactId>mergepool-postgres</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.mergepool</groupId>
       <artifactId>mergepool-pool-client</artifactId>
     </dependency>
     <dependency>

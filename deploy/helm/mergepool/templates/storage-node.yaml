@@ -1,6 +1,7 @@
 {{- range $group, $replicas := .Values.storageNode.groups }}
 {{- $args := list
   (printf "- --group=%s" $group)
+  "- --postgres-port=5432"
   "- --shutdown-grace-seconds=110"
   "- --data-directory=/var/lib/mergepool"
   (printf "- --cache-bytes=%d" (mul $.Values.storageNode.cacheGiB 1073741824))
@@ -21,4 +22,5 @@ spec:
   selector: {{- include "mergepool.labels" $nodes | nindent 4 }}
   ports:
     - {name: flight-sql, port: 7000}
+    - {name: postgres, port: 5432}
 {{- end }}

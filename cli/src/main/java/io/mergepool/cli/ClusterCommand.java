@@ -101,6 +101,7 @@ final class ClusterCommand {
     private void printSummary(LocalCluster cluster, boolean showsToken) {
         PrintWriter output = spec.commandLine().getOut();
         output.println("Flight SQL: " + String.join(" ", listFlightSqlUris(cluster)));
+        output.println("PostgreSQL: " + String.join(" ", cluster.listPostgresUris()));
         output.println("Dashboard:  "
                 + (showsToken
                         ? createDashboardUrl(cluster)
@@ -111,6 +112,7 @@ final class ClusterCommand {
     private static ObjectNode createStatusJson(LocalCluster cluster) {
         ObjectNode status = new ObjectMapper().createObjectNode();
         listFlightSqlUris(cluster).forEach(status.putArray("flight_sql_uris")::add);
+        cluster.listPostgresUris().forEach(status.putArray("postgres_uris")::add);
         status.put("dashboard_url", createDashboardUrl(cluster));
         ArrayNode processes = status.putArray("processes");
         cluster.listProcesses().stream()

@@ -27,19 +27,19 @@ class ModuleBoundariesTest {
     /** Roles never import each other, the planner executes nothing, and the benchmark's reference copy shares no storage or merge code. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            node shard storage query sql frontend | scheduler executor blobserver merge
-            scheduler             | node shard storage query sql frontend executor blobserver format merge
-            executor merge        | node shard storage query sql frontend scheduler blobserver
-            blobserver            | node shard storage query sql frontend scheduler executor format merge
-            client cluster        | node shard storage query sql frontend scheduler executor blobserver format merge
-            memory format store   | storage shard query sql frontend node merge
-            storage               | shard query sql frontend node
-            shard                 | query sql frontend node
-            query                 | shard sql frontend node store
+            node shard storage query sql frontend postgres | scheduler executor blobserver merge
+            scheduler             | node shard storage query sql frontend postgres executor blobserver format merge
+            executor merge        | node shard storage query sql frontend postgres scheduler blobserver
+            blobserver            | node shard storage query sql frontend postgres scheduler executor format merge
+            client cluster        | node shard storage query sql frontend postgres scheduler executor blobserver format merge
+            memory format store   | storage shard query sql frontend postgres node merge
+            storage               | shard query sql frontend postgres node
+            shard                 | query sql frontend postgres node
+            query                 | shard sql frontend postgres node store
             sql                   | storage shard frontend node store memory query.execution query.pipeline query.task query.scan query.evaluator
-            frontend              | shard node
+            frontend postgres     | shard node
             node scheduler executor blobserver | bench cluster client jdbc simulation
-            bench.run bench.check bench.load bench.workload | node shard storage query sql frontend executor format merge
+            bench.run bench.check bench.load bench.workload | node shard storage query sql frontend postgres executor format merge
             """)
     void importsNoForbiddenModule(String modules, String forbiddenModules) {
         noClasses()

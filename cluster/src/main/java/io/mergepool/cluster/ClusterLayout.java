@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The content of cluster.json: the configuration, and the ports of every process other than the executors. */
 record ClusterLayout(ClusterConfiguration configuration, List<Server> servers) {
@@ -25,14 +26,16 @@ record ClusterLayout(ClusterConfiguration configuration, List<Server> servers) {
             .setVisibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
             .setVisibility(PropertyAccessor.FIELD, Visibility.ANY);
 
-    /** @param replicationPort 0 unless the process is a blob server */
-    record Server(Role role, String name, int port, int statusPort, int replicationPort) {
+    /** {@code replicationPort} is 0 except for a blob server, and {@code postgresPort} except for a storage node. */
+    record Server(Role role, String name, int port, int statusPort, int replicationPort, int postgresPort) {
         String formatAddress() {
             return HOST + ":" + port;
         }
 
         List<Integer> listPorts() {
-            return replicationPort == 0 ? List.of(port, statusPort) : List.of(port, statusPort, replicationPort);
+            return Stream.of(port, statusPort, replicationPort, postgresPort)
+                    .filter(value -> value != 0)
+                    .toList();
         }
     }
 
@@ -66,9 +69,15 @@ record ClusterLayout(ClusterConfiguration configuration, List<Server> servers) {
                         role.createProcessName(number),
                         allocatePort(usedPorts),
                         allocatePort(usedPorts),
-                        role == Role.BLOB_SERVER ? allocatePort(usedPorts) : 0));
+                        role == Role.BLOB_SERVER ? allocatePort(usedPorts) : 0,
+                        0));
             }
         }
+        // A layout of release 0.3.0 lacks this port too.
+        servers.replaceAll(server -> server.role() == Role.STORAGE_NODE && server.postgresPort() == 0
+                ? new Server(
+                        server.role(), server.name(), server.port(), server.statusPort(), 0, allocatePort(usedPorts))
+                : server);
         return new ClusterLayout(configuration, List.copyOf(servers));
     }
 

@@ -19,6 +19,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -293,6 +294,16 @@ public final class LocalCluster {
     /** Returns HOST:PORT of each server of {@code role}, running or not. */
     public List<String> listAddresses(Role role) {
         return layout.listServers(role).stream().map(Server::formatAddress).toList();
+    }
+
+    /** Returns the URI of each storage node's PostgreSQL listener, those of running nodes first. */
+    public List<String> listPostgresUris() {
+        return layout.listServers(Role.STORAGE_NODE).stream()
+                .filter(server -> server.postgresPort() != 0)
+                .sorted(Comparator.comparing(
+                        server -> !getProcess(server.name()).isRunning()))
+                .map(server -> "postgresql://" + ClusterLayout.HOST + ":" + server.postgresPort() + "/mergepool")
+                .toList();
     }
 
     /** Returns the URL of each blob server's S3 API. */

@@ -23,6 +23,7 @@ record RoleCommands(ClusterDirectory directory, ClusterLayout layout) {
         Path dataDirectory = directory.getDataDirectory(server.role(), server.name());
         switch (server.role()) {
             case STORAGE_NODE -> {
+                addUnlessZero(command, "--postgres-port", server.postgresPort());
                 addOption(command, "--data-directory", dataDirectory);
                 addUnlessZero(command, "--max-backlog-rows", configuration.maxBacklogRows());
                 addSchedulers(command);

@@ -2,8 +2,8 @@ package io.mergepool.common;
 
 import io.netty.buffer.PooledByteBufAllocator;
 
-/** The buffer pool of all gRPC connections. */
-final class NetworkBuffers {
+/** The buffer pool of all gRPC and PostgreSQL connections. */
+public final class NetworkBuffers {
     /** Chunks of 2 MiB, as in gRPC's own pool. */
     private static final int MAX_ORDER = 8;
 
@@ -13,7 +13,8 @@ final class NetworkBuffers {
      */
     private static final int MAX_DIRECT_ARENA_COUNT = 4;
 
-    static final PooledByteBufAllocator ALLOCATOR = createAllocator(PooledByteBufAllocator.defaultNumDirectArena());
+    public static final PooledByteBufAllocator ALLOCATOR =
+            createAllocator(PooledByteBufAllocator.defaultNumDirectArena());
 
     private NetworkBuffers() {}
 

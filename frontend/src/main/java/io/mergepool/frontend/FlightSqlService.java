@@ -9,6 +9,7 @@ import io.mergepool.frontend.flight.FlightRequestHandler;
 import io.mergepool.frontend.flight.IdleStreamMonitor;
 import io.mergepool.frontend.flight.RequestParser;
 import io.mergepool.frontend.statement.ProducerPool;
+import io.mergepool.frontend.statement.SqlServices;
 import io.mergepool.frontend.statement.StatementCache;
 import io.mergepool.frontend.statement.StatementStore;
 import io.mergepool.frontend.statement.UpdateServices;
@@ -56,6 +57,10 @@ public final class FlightSqlService implements BindableService, AutoCloseable {
                 new FlightRequestHandler(this::createCallSession, statements, updateServices, idleMonitor),
                 CallMemory.createInterceptor(memory),
                 new CallAuthenticator(warehouse)));
+    }
+
+    public SqlServices getServices() {
+        return new SqlServices(warehouse, queries, limits, memory, statements, updateServices);
     }
 
     /** Loads and runs the planner and the Arrow codecs, so that the first statement is not slow. Reads no table. */

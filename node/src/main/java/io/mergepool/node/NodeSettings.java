@@ -9,6 +9,7 @@ import io.mergepool.query.SqlLimits;
 import io.mergepool.shard.write.BacklogBound;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The settings of one storage node.
@@ -26,7 +27,8 @@ record NodeSettings(
         BacklogBound backlogBound,
         Duration sweepInterval,
         int walPutsPerSecond,
-        SqlLimits sqlLimits) {
+        SqlLimits sqlLimits,
+        Optional<Integer> postgresPort) {
     NodeSettings {
         Names.checkName("group", groupName);
         Names.checkName("node", nodeName);

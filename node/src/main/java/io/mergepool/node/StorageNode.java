@@ -46,6 +46,7 @@ import io.mergepool.node.rpc.PeerIdentity;
 import io.mergepool.node.rpc.RequestThreads;
 import io.mergepool.node.rpc.StoreFailureInterceptor;
 import io.mergepool.poolclient.PoolJobQueue;
+import io.mergepool.postgres.PostgresServer;
 import io.mergepool.protocol.GroupMember;
 import io.mergepool.protocol.JobServiceGrpc;
 import io.mergepool.protocol.LogRequest;
@@ -72,6 +73,7 @@ import java.net.ServerSocket;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -118,6 +120,8 @@ final class StorageNode implements Incarnation {
     private final QueryGrpcService queryService;
     private final LateRecordEraser lateRecordEraser;
     private final Server server;
+    private final PostgresServer postgres;
+    private final Optional<InetSocketAddress> postgresAddress;
     private final String address;
     private volatile boolean isStopping;
 
@@ -257,7 +261,15 @@ final class StorageNode implements Incarnation {
         CallerLookup callers = token -> catalog.getSnapshot()
                 .findTenantName(token)
                 .or(() -> CallerLookup.fromSecrets(settings.secrets()).findCallerName(token));
-        server = new CallExecutors(tenantThreads, catalog::getSnapshot, catalog::getWaiterCount)
+        CallExecutors callExecutors = new CallExecutors(tenantThreads, catalog::getSnapshot, catalog::getWaiterCount);
+        postgresAddress =
+                settings.postgresPort().map(port -> settings.listener().getBindAddress(port, settings.tls()));
+        postgres = new PostgresServer(
+                networkThreads.createServerBootstrap(),
+                settings.tls(),
+                settings.listener().getMaxConnectionCount(),
+                new PostgresServer.Environment(sql.getServices(), callExecutors, callers));
+        server = callExecutors
                 .configureBuilder(GrpcServers.configureBuilder(
                         networkThreads.createServerBuilder(bindAddress), settings.listener(), settings.tls(), callers))
                 .intercept(new StoreFailureInterceptor(store.getHealth()))
@@ -277,6 +289,9 @@ final class StorageNode implements Incarnation {
     public void start(boolean isDrained) throws IOException {
         CompletableFuture<Void> warmUp = CompletableFuture.runAsync(sql::warmUp, backgroundThreads);
         server.start();
+        if (postgresAddress.isPresent()) {
+            postgres.startListening(postgresAddress.get());
+        }
         rowClusterer.start();
         Futures.awaitResult(host.start(), STARTUP_TIMEOUT, "create the node lease in the object store");
         Futures.awaitResult(warmUp, STARTUP_TIMEOUT, "load the SQL planner");
@@ -297,6 +312,10 @@ final class StorageNode implements Incarnation {
     /** Returns the tenants whose statement records this process may store after their deletion. */
     Set<TenantIdentity> listPendingTenants() {
         return lateRecordEraser.listPendingTenants();
+    }
+
+    int getPostgresPort() {
+        return postgres.getPort();
     }
 
     String getAddress() {
@@ -337,8 +356,12 @@ final class StorageNode implements Incarnation {
             if (!queryEngine.hasRunningQueries()) {
                 queryService.endStreams();
             }
+            boolean isPostgresDrained = postgres.drainConnections();
             if (server.awaitTermination(SHUTDOWN_POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)) {
-                return true;
+                if (isPostgresDrained) {
+                    return true;
+                }
+                Thread.sleep(SHUTDOWN_POLL_INTERVAL);
             }
         } while (System.nanoTime() - deadlineNanos < 0);
         return false;

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
@@ -108,6 +109,12 @@ public final class StorageNodeCommand implements Callable<Integer> {
                     "The sustained PUT rate of a log stream's slots at low load; their copies add as many. A lower one costs write latency and saves requests. Default: ${DEFAULT-VALUE}.")
     private int walPutsPerSecond = LogConfiguration.DEFAULT.putsPerSecond();
 
+    @Option(
+            names = "--postgres-port",
+            paramLabel = "PORT",
+            description = "Port of the PostgreSQL protocol. Default: no such listener.")
+    private Optional<Integer> postgresPort = Optional.empty();
+
     @Mixin
     private ListenerOptions listener;
 
@@ -140,7 +147,8 @@ public final class StorageNodeCommand implements Callable<Integer> {
                 new BacklogBound(maxBacklogRowCount, maxBacklogBytes, maxBacklogFileCount),
                 Duration.ofSeconds(sweepIntervalSeconds),
                 walPutsPerSecond,
-                sqlOptions.getLimits());
+                sqlOptions.getLimits(),
+                postgresPort);
         try (ShutdownSignal signal = ShutdownSignal.install();
                 StatusServer status = StatusServer.start(listener, settings.tls());
                 S3ObjectStore store = S3ObjectStore.createForQueries(

@@ -144,7 +144,8 @@ final class TestGroup implements AutoCloseable {
                 new BacklogBound(maxBacklogRowCount, 1 << 28, 10_000),
                 Duration.ofHours(1),
                 LogConfiguration.DEFAULT.putsPerSecond(),
-                SqlLimits.createDefault());
+                SqlLimits.createDefault(),
+                Optional.of(0));
         StorageNode node = new StorageNode(
                 settings,
                 interceptStore(name),

@@ -76,11 +76,7 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
     }
 
     private UpdateServices getUpdateServices() {
-        return new UpdateServices(
-                updateServices
-                        .store()
-                        .withTenantId(CallAuthenticator.getAccess().getTenantId()),
-                updateServices.producers());
+        return updateServices.withTenantId(CallAuthenticator.getAccess().getTenantId());
     }
 
     private Session createSession() {

@@ -194,6 +194,17 @@ public final class StatementCache {
                 })));
     }
 
+    /** Evaluates an INSERT, UPDATE or DELETE without committing it, and returns the number of rows that it changes. */
+    public long addToTransaction(Session session, Transaction transaction, String sql, @Nullable Object[] parameters) {
+        return startStatement(
+                session,
+                sql,
+                () -> transaction.addStatement(
+                        (StatementPlan.RowChanges)
+                                planStatement(session, sql, Collections.singletonList(parameters), readCurrentTime()),
+                        sql));
+    }
+
     /** Runs a statement that changes a table once for each of {@code parameterRows}, and blocks until that is durable. */
     public long executeUpdate(
             Session session,

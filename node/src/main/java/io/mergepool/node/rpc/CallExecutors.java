@@ -20,6 +20,7 @@ import io.mergepool.frontend.flight.SmallIngestFilter;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.node.catalog.CatalogSnapshot;
 import io.mergepool.node.catalog.Tables;
+import io.mergepool.postgres.TenantThreads;
 import io.mergepool.protocol.JobServiceGrpc;
 import io.mergepool.protocol.PeerServiceGrpc;
 import io.mergepool.protocol.QueryServiceGrpc;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * Chooses the thread of each gRPC call, on the connection's network thread. While too many request threads are busy, it
  * refuses new calls that could block one for long, of the tenants that hold most of them.
  */
-public final class CallExecutors implements ServerCallExecutorSupplier, ServerInterceptor {
+public final class CallExecutors implements ServerCallExecutorSupplier, ServerInterceptor, TenantThreads {
     static final int MAX_BUSY_THREAD_COUNT = 512;
 
     /** Their calls stay on the network thread. */
@@ -79,6 +80,16 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
         this.waitingQueryCount = waitingQueryCount;
         this.catalog = catalog;
         this.threads = threads;
+    }
+
+    @Override
+    public Executor getTenantExecutor(String tenantName) {
+        return threads.getExecutor(tenantName);
+    }
+
+    @Override
+    public boolean isAtLimit(String tenantName) {
+        return threads.getExecutor(tenantName).isAtLimit(MAX_BUSY_THREAD_COUNT);
     }
 
     public NettyServerBuilder configureBuilder(NettyServerBuilder builder) {

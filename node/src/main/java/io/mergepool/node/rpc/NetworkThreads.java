@@ -8,9 +8,11 @@ import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.NettyServerBuilder;
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -36,14 +38,21 @@ public final class NetworkThreads {
     /** The leader of a log stream receives and sends the rows of eight nodes, which is too much for one thread. */
     private static final int MIN_THREAD_COUNT = 3;
 
+    private static final Class<? extends ServerChannel> SERVER_CHANNEL_TYPE =
+            Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+
     private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
             Math.max(MIN_THREAD_COUNT, Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CPU_COUNT_PER_THREAD)),
             new DefaultThreadFactory("network", true),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
 
+    public ServerBootstrap createServerBootstrap() {
+        return new ServerBootstrap().group(group).channel(SERVER_CHANNEL_TYPE);
+    }
+
     public NettyServerBuilder createServerBuilder(InetSocketAddress bindAddress) {
         return NettyServerBuilder.forAddress(bindAddress)
-                .channelType(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .channelType(SERVER_CHANNEL_TYPE)
                 .bossEventLoopGroup(group)
                 .workerEventLoopGroup(group)
                 .intercept(new LateCloseFilter());

@@ -2,6 +2,7 @@ package io.mergepool.query.expression;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
+import io.mergepool.common.ErrorReason;
 import io.mergepool.format.ColumnType;
 import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.value.Casts;
@@ -39,7 +40,8 @@ public final class NumericFunctions {
 
     private static void checkDivisor(Object dividend, Object divisor) {
         if (SqlValues.compareValues(divisor, 0L) == 0) {
-            throw createInvalidArgument("Division of " + Casts.formatValue(dividend) + " by zero");
+            throw createInvalidArgument(
+                    ErrorReason.DIVISION_BY_ZERO, "Division of " + Casts.formatValue(dividend) + " by zero");
         }
     }
 

@@ -2,6 +2,7 @@ package io.mergepool.query.value;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
+import io.mergepool.common.ErrorReason;
 import io.mergepool.common.Identifiers;
 import io.mergepool.format.Column;
 import io.mergepool.query.TableDefinition;
@@ -42,14 +43,16 @@ public final class ColumnNames {
         for (String name : names) {
             int columnIndex = findColumn(columns, name);
             if (columnIndex < 0) {
-                throw createInvalidArgument("Table %s has no column %s; its columns are %s"
-                        .formatted(
-                                table.name(),
-                                SqlErrors.quoteValue(name),
-                                columns.stream()
-                                        .filter(Column::isVisible)
-                                        .map(Column::name)
-                                        .toList()));
+                throw createInvalidArgument(
+                        ErrorReason.UNDEFINED_COLUMN,
+                        "Table %s has no column %s; its columns are %s"
+                                .formatted(
+                                        table.name(),
+                                        SqlErrors.quoteValue(name),
+                                        columns.stream()
+                                                .filter(Column::isVisible)
+                                                .map(Column::name)
+                                                .toList()));
             }
             if (seenColumns.get(columnIndex)) {
                 throw createInvalidArgument("Column " + name + " is given more than once");

@@ -3,6 +3,7 @@ package io.mergepool.sql.bind;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import com.google.common.collect.Lists;
+import io.mergepool.common.ErrorReason;
 import io.mergepool.common.Identifiers;
 import io.mergepool.format.ColumnType;
 import io.mergepool.protocol.TypeKind;
@@ -143,10 +144,12 @@ final class ExpressionBinder {
     private Operand bindName(ExpressionSyntax.ColumnName name) {
         Operand operand = scope.resolveName(name.parts(), isInAggregate);
         if (operand == null) {
-            throw createInvalidArgument("Column %s not found in any table (%s)"
-                    .formatted(
-                            SqlErrors.quoteValue(String.join(".", name.parts())),
-                            context.statement.describePosition(name.position())));
+            throw createInvalidArgument(
+                    ErrorReason.UNDEFINED_COLUMN,
+                    "Column %s not found in any table (%s)"
+                            .formatted(
+                                    SqlErrors.quoteValue(String.join(".", name.parts())),
+                                    context.statement.describePosition(name.position())));
         }
         return context.countCopy(context.restoreUntypedNull(operand));
     }

@@ -277,6 +277,7 @@ final class ExpressionParser {
                 && (next.kind() == Token.Kind.STRING
                         || next.kind() == Token.Kind.NUMBER
                         || next.matches("?")
+                        || next.kind() == Token.Kind.PARAMETER
                         || next.matches("("))) {
             tokens.readToken();
             return IntervalParser.parseUnits(tokens, parsePrimary());

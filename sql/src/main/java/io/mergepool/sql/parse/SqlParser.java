@@ -18,12 +18,16 @@ public final class SqlParser {
         this.expressions = new ExpressionParser(tokens);
     }
 
-    /** Throws INVALID_ARGUMENT, with the line and column, if {@code sql} is not one valid statement. */
-    public static ParsedStatement parseStatement(String sql) {
+    public static void checkLength(String sql) {
         if (sql.length() > SqlLimits.MAX_SQL_LENGTH) {
             throw createInvalidArgument("The statement has %d characters; the limit is %d"
                     .formatted(sql.length(), SqlLimits.MAX_SQL_LENGTH));
         }
+    }
+
+    /** Throws INVALID_ARGUMENT, with the line and column, if {@code sql} is not one valid statement. */
+    public static ParsedStatement parseStatement(String sql) {
+        checkLength(sql);
         TokenStream tokens = new TokenStream(sql);
         skipSemicolons(tokens);
         if (tokens.peekToken().kind() == Token.Kind.END) {

@@ -1,0 +1,173 @@
+package io.mergepool.frontend.statement;
+
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+
+import com.google.common.collect.Sets;
+import io.mergepool.common.ErrorReason;
+import io.mergepool.format.batch.BatchIterator;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
+import io.mergepool.protocol.CommitOutcome;
+import io.mergepool.protocol.CommitRequest;
+import io.mergepool.protocol.ReadSet;
+import io.mergepool.protocol.RequestId;
+import io.mergepool.query.ChangeSet;
+import io.mergepool.query.QueryOptions;
+import io.mergepool.query.QueryRunner;
+import io.mergepool.query.ReadTracker;
+import io.mergepool.query.RunningStatement;
+import io.mergepool.query.Session;
+import io.mergepool.query.TableDefinition;
+import io.mergepool.query.plan.PlanNode;
+import io.mergepool.query.plan.TableStatistics;
+import io.mergepool.sql.plan.StatementPlan;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Statements whose changes are committed in one record. Each reads the latest committed rows, and is refused if it could read a
+ * row that the transaction has written. The commit has the conflict rule of one statement that has read what all its changes have
+ * read, at the earliest of their positions. For one thread at a time.
+ */
+public final class Transaction implements AutoCloseable {
+    private static final long READ_OBJECT_BYTES = 256;
+
+    private final Session session;
+    private final Map<Long, WrittenKeys> writtenKeysByTableId = new HashMap<>();
+    private final ReadSet.Builder readSet = ReadSet.newBuilder().setPosition(Long.MAX_VALUE);
+    private @Nullable TrackedChanges changes;
+    private long writeCount;
+
+    public Transaction(Session parent) {
+        this.session = new Session(
+                parent.warehouse(),
+                new CheckedQueries(parent.queries(), writtenKeysByTableId),
+                parent.limits(),
+                parent.memory(),
+                parent.tenantName(),
+                parent.cancellationCheck());
+    }
+
+    /** Returns a number that grows whenever rows are added, also by a statement that fails later. */
+    public long getWriteCount() {
+        return writeCount;
+    }
+
+    public BatchIterator executeQuery(PlanNode plan, String sql) {
+        return session.executeQuery(plan, sql);
+    }
+
+    /** Adds validated {@code rows}, which have every column of {@code table}. */
+    public void addRows(TableDefinition table, RowBatch rows) {
+        getChanges().addRows(table, rows);
+    }
+
+    /** Evaluates {@code plan}, and returns the number of rows that it changes. */
+    long addStatement(StatementPlan.RowChanges plan, String sql) {
+        try (RunningStatement statement = session.queries().registerStatement(session.tenantName(), sql)) {
+            statement.startEvaluation();
+            ReadTracker reads = new ReadTracker(null);
+            long rowCount = new ChangeEvaluator(session, statement, reads, getChanges()).evaluatePlan(plan);
+            if (reads.hasReads()) {
+                ReadSet added = reads.toReadSet();
+                getChanges()
+                        .memory
+                        .reserveBytes(READ_OBJECT_BYTES * added.getTablesCount()
+                                + (long) Integer.BYTES * added.getSerializedSize());
+                readSet.setPosition(Math.min(readSet.getPosition(), added.getPosition()))
+                        .addAllTables(added.getTablesList());
+            }
+            return rowCount;
+        }
+    }
+
+    /** Blocks until the changes are durable. Throws an error with {@link ErrorReason#CONFLICT} if their inputs have changed. */
+    public void commitChanges() {
+        if (writeCount > 0) {
+            CommitRequest.Builder request = CommitRequest.newBuilder();
+            if (readSet.getPosition() != Long.MAX_VALUE) {
+                request.setReadSet(readSet);
+            }
+            getChanges().commitChanges(null, request.build()).join();
+        }
+    }
+
+    private TrackedChanges getChanges() {
+        if (changes == null) {
+            changes = new TrackedChanges();
+        }
+        return changes;
+    }
+
+    @Override
+    public void close() {
+        if (changes != null) {
+            changes.close();
+        }
+    }
+
+    private final class TrackedChanges implements ChangeSet {
+        private final ChangeSet delegate = session.createChangeSet();
+        private final MemoryReservation memory = session.createReservation(MemoryUse.STATEMENT);
+
+        @Override
+        public void addRows(TableDefinition table, RowBatch rows) {
+            if (rows.rowCount() > 0) {
+                writeCount++;
+                writtenKeysByTableId
+                        .computeIfAbsent(table.tableId(), _ -> new WrittenKeys(table.schema(), memory))
+                        .addRows(table, rows);
+                delegate.addRows(table, rows);
+            }
+        }
+
+        @Override
+        public CompletableFuture<CommitOutcome> commitChanges(@Nullable RequestId requestId, CommitRequest header) {
+            return delegate.commitChanges(requestId, header);
+        }
+
+        @Override
+        public void close() {
+            delegate.close();
+            memory.close();
+        }
+    }
+
+    private record CheckedQueries(QueryRunner delegate, Map<Long, WrittenKeys> writtenKeysByTableId)
+            implements QueryRunner {
+        @Override
+        public BatchIterator executeQuery(PlanNode plan, QueryOptions options) {
+            if (!writtenKeysByTableId.isEmpty()) {
+                checkScans(plan, Sets.newIdentityHashSet());
+            }
+            return delegate.executeQuery(plan, options);
+        }
+
+        private void checkScans(PlanNode plan, Set<PlanNode> visitedNodes) {
+            if (plan instanceof PlanNode.Scan scan) {
+                WrittenKeys keys = writtenKeysByTableId.get(scan.table().tableId());
+                if (keys != null && keys.mayMatchFilter(scan.filter())) {
+                    throw createInvalidArgument(
+                            ErrorReason.UNSUPPORTED_FEATURE,
+                            "The statement may read rows of table %s that its transaction has written; commit first, or select other rows by primary key"
+                                    .formatted(scan.table().name()));
+                }
+            }
+            plan.getInputs().stream().filter(visitedNodes::add).forEach(input -> checkScans(input, visitedNodes));
+        }
+
+        @Override
+        public TableStatistics getStatistics(TableDefinition table) {
+            return delegate.getStatistics(table);
+        }
+
+        @Override
+        public RunningStatement registerStatement(String tenantName, String sql) {
+            return delegate.registerStatement(tenantName, sql);
+        }
+    }
+}

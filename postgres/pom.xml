@@ -1,0 +1,21 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.mergepool</groupId>
+    <artifactId>mergepool-parent</artifactId>
+    <version>0.3.0</version>
+  </parent>
+  <artifactId>mergepool-postgres</artifactId>
+  <description>The PostgreSQL wire protocol</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.mergepool</groupId>
+      <artifactId>mergepool-frontend</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.mergepool</groupId>
+      <artifactId>mergepool-test-support</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,176 @@
+package io.mergepool.postgres.copy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.postgres.wire.SqlState;
+import io.mergepool.query.SqlLimits;
+import java.util.Arrays;
+
+/** Splits COPY data, which may be cut anywhere, into lines and fields. */
+public final class CopyDecoder {
+    /** Receives the fields without their quotes and escapes. */
+    public interface RowConsumer {
+        void addField(byte[] bytes, int start, int end);
+
+        void addNull();
+
+        void finishRow();
+    }
+
+    private static final byte[] END_MARKER = CopyFormat.END_MARKER.getBytes(UTF_8);
+
+    private final CopyFormat format;
+    private final byte[] nullBytes;
+    private final RowConsumer consumer;
+    private final MemoryReservation memory;
+
+    /** The part of the current field that earlier chunks contained. */
+    private byte[] partialField = new byte[0];
+
+    private int partialLength;
+
+    /** Inside quotes in CSV, or after a backslash in text. */
+    private boolean isEscaped;
+
+    private boolean hasEscapes;
+    private boolean isFirstField = true;
+    private boolean isAfterCarriageReturn;
+    private boolean isInHeader;
+    private boolean hasEndMarker;
+
+    public CopyDecoder(CopyFormat format, RowConsumer consumer, MemoryReservation memory) {
+        this.format = format;
+        this.nullBytes = format.nullText().getBytes(UTF_8);
+        this.consumer = consumer;
+        this.memory = memory;
+        this.isInHeader = format.hasHeader();
+    }
+
+    /** Decodes {@code chunk}, and overwrites it. */
+    public void decodeChunk(byte[] chunk) {
+        boolean isCsv = format.isCsv();
+        char escape = isCsv ? format.quote() : '\\';
+        char delimiter = format.delimiter();
+        int start = 0;
+        for (int index = 0; index < chunk.length; index++) {
+            byte character = chunk[index];
+            if (isEscaped) {
+                isEscaped = isCsv && character != escape;
+            } else if (character == escape) {
+                isEscaped = true;
+                hasEscapes = true;
+            } else if (character == delimiter || character == '\n' || character == '\r') {
+                if (character != '\n' || !isAfterCarriageReturn || index > start || partialLength > 0) {
+                    finishField(chunk, start, index, character != delimiter);
+                }
+                isAfterCarriageReturn = character == '\r';
+                start = index + 1;
+            }
+        }
+        retainBytes(chunk, start, chunk.length);
+    }
+
+    public void finishInput() {
+        if (isEscaped) {
+            throw SqlState.BAD_COPY_FILE_FORMAT.createError("The COPY data ends inside quotes or an escape sequence");
+        }
+        if (partialLength > 0 || !isFirstField) {
+            finishField(partialField, 0, 0, true);
+        }
+    }
+
+    private void retainBytes(byte[] chunk, int start, int end) {
+        int length = partialLength + end - start;
+        if (length > SqlLimits.MAX_WRITE_BYTES) {
+            throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError(
+                    "A COPY field exceeds the limit of %d bytes".formatted(SqlLimits.MAX_WRITE_BYTES));
+        }
+        if (length > partialField.length) {
+            memory.setBytes(2L * length);
+            partialField = Arrays.copyOf(partialField, 2 * length);
+        }
+        System.arraycopy(chunk, start, partialField, partialLength, end - start);
+        partialLength = length;
+    }
+
+    private void finishField(byte[] chunk, int start, int end, boolean endsLine) {
+        if (partialLength == 0) {
+            emitField(chunk, start, end, endsLine);
+        } else {
+            retainBytes(chunk, start, end);
+            emitField(partialField, 0, partialLength, endsLine);
+            partialLength = 0;
+        }
+        hasEscapes = false;
+        isFirstField = endsLine;
+    }
+
+    private void emitField(byte[] bytes, int start, int end, boolean endsLine) {
+        if (hasEndMarker) {
+            throw SqlState.BAD_COPY_FILE_FORMAT.createError("The COPY data continues after the end marker \\.");
+        }
+        hasEndMarker = isFirstField && endsLine && Arrays.equals(bytes, start, end, END_MARKER, 0, END_MARKER.length);
+        if (isInHeader || hasEndMarker) {
+            isInHeader = !endsLine;
+            return;
+        }
+        if (Arrays.equals(bytes, start, end, nullBytes, 0, nullBytes.length)) {
+            consumer.addNull();
+        } else if (hasEscapes) {
+            consumer.addField(
+                    bytes, start, format.isCsv() ? removeQuotes(bytes, start, end) : removeEscapes(bytes, start, end));
+        } else {
+            consumer.addField(bytes, start, end);
+        }
+        if (endsLine) {
+            consumer.finishRow();
+        }
+    }
+
+    /** Returns the new end of the field. */
+    private int removeQuotes(byte[] bytes, int start, int end) {
+        int outputIndex = start;
+        boolean isQuoted = false;
+        int index = start;
+        while (index < end) {
+            byte character = bytes[index++];
+            if (character != format.quote()) {
+                bytes[outputIndex++] = character;
+            } else if (isQuoted && index < end && bytes[index] == character) {
+                bytes[outputIndex++] = bytes[index++];
+            } else {
+                isQuoted = !isQuoted;
+            }
+        }
+        return outputIndex;
+    }
+
+    /** Returns the new end of the field. */
+    private static int removeEscapes(byte[] bytes, int start, int end) {
+        int outputIndex = start;
+        int index = start;
+        while (index < end) {
+            int value = bytes[index++];
+            if (value == '\\') {
+                boolean isHexadecimal =
+                        bytes[index] == 'x' && index + 1 < end && Character.digit(bytes[index + 1], 16) >= 0;
+                int radix = isHexadecimal ? 16 : 8;
+                int numberEnd = Math.min(end, index + 3);
+                index += isHexadecimal ? 1 : 0;
+                if (Character.digit(bytes[index], radix) >= 0) {
+                    value = 0;
+                    while (index < numberEnd && Character.digit(bytes[index], radix) >= 0) {
+                        value = value * radix + Character.digit(bytes[index++], radix);
+                    }
+                } else {
+                    value = bytes[index++];
+                    int controlIndex = CopyFormat.CONTROL_ESCAPES.indexOf(value);
+                    value = controlIndex < 0 ? value : CopyFormat.CONTROL_CHARACTERS.charAt(controlIndex);
+                }
+            }
+            bytes[outputIndex++] = (byte) value;
+        }
+        return outputIndex;
+    }
+}

@@ -1,0 +1,2 @@
+/** The text and CSV formats of COPY. */
+package io.mergepool.postgres.copy;

@@ -1,0 +1,286 @@
+package io.mergepool.postgres.session;
+
+import static io.mergepool.query.value.SqlErrors.createUnsupported;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.Identifiers;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.frontend.statement.SqlServices;
+import io.mergepool.frontend.statement.StatementCaller;
+import io.mergepool.frontend.statement.Transaction;
+import io.mergepool.memory.MemoryUse;
+import io.mergepool.postgres.copy.CopyLoader;
+import io.mergepool.postgres.wire.MessageWriter;
+import io.mergepool.postgres.wire.PostgresType;
+import io.mergepool.postgres.wire.ResultField;
+import io.mergepool.postgres.wire.SqlState;
+import io.mergepool.postgres.wire.TextValues;
+import io.mergepool.query.Session;
+import io.mergepool.query.TableDefinition;
+import io.mergepool.query.TenantAccess;
+import io.mergepool.query.value.ColumnNames;
+import io.mergepool.query.value.SqlErrors;
+import io.mergepool.sql.bind.StatementPlanner;
+import io.mergepool.sql.parse.ParsedStatement;
+import io.mergepool.sql.parse.StatementSyntax;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Describes and runs the commands of one connection. For one thread at a time. */
+record CommandExecutor(
+        SqlServices services,
+        Session session,
+        TenantAccess access,
+        SessionSettings settings,
+        TransactionBlock block,
+        PreparedObjects objects,
+        Cancellation cancellation,
+        MessageWriter writer)
+        implements StatementCaller {
+    /** {@code fields} is empty for a command that returns no rows. */
+    record Description(List<PostgresType> parameterTypes, List<ResultField> fields) {}
+
+    @Override
+    public OptionalLong findAttemptNumber() {
+        return OptionalLong.empty();
+    }
+
+    @Override
+    public CompletableFuture<Void> readCancellations() {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    private ParsedStatement parseStatement(String sql) {
+        return services.statements().parseStatement(session, sql);
+    }
+
+    int countParameters(SqlCommand command) {
+        return command instanceof SqlCommand.Engine engine
+                ? parseStatement(engine.sql()).parameterCount()
+                : 0;
+    }
+
+    boolean isUpdate(SqlCommand command) {
+        return command instanceof SqlCommand.Engine engine
+                && !parseStatement(engine.sql()).isQuery();
+    }
+
+    Description describeStatement(PreparedCommand statement) {
+        List<PostgresType> types = new ArrayList<>(statement.parameterTypes);
+        List<ResultField> fields = switch (statement.command) {
+            case SqlCommand.Engine engine -> inferTypes(engine.sql(), types);
+            case SqlCommand.ShowSetting show -> describeSetting(show);
+            default -> List.of();
+        };
+        Collections.replaceAll(types, PostgresType.UNKNOWN, PostgresType.TEXT);
+        return new Description(types, fields);
+    }
+
+    /** Replaces the unknown ones among {@code types}, and returns the fields of the result. */
+    private List<ResultField> inferTypes(String sql, List<PostgresType> types) {
+        @Nullable
+        Object[] samples = types.stream()
+                .limit(parseStatement(sql).parameterCount())
+                .map(CommandExecutor::createSampleValue)
+                .toArray();
+        StatementPlanner.Description description;
+        try {
+            description = services.statements()
+                    .describeStatement(session, sql, Arrays.stream(samples).allMatch(Objects::isNull) ? null : samples);
+        } catch (MergepoolException error) {
+            if (error.getCode() != ErrorCode.INVALID_ARGUMENT) {
+                throw error;
+            }
+            // A sample is not valid in every position, as NULL is not in LIMIT.
+            description = services.statements().describeStatement(session, sql, null);
+        }
+        for (int index = 0; index < samples.length; index++) {
+            if (types.get(index) == PostgresType.UNKNOWN) {
+                types.set(
+                        index,
+                        PostgresType.fromColumnType(description.parameterTypes().get(index)));
+            }
+        }
+        return description.columns().stream().map(ResultField::fromColumn).toList();
+    }
+
+    /** The planner takes a parameter's type from its value. */
+    private static @Nullable Object createSampleValue(PostgresType type) {
+        return switch (type) {
+            case BOOL, INT2, INT4, INT8, FLOAT4, FLOAT8, NUMERIC -> TextValues.parseValue(type, "1");
+            case DATE, TIMESTAMP, TIMESTAMPTZ -> TextValues.parseValue(type, "2000-01-01");
+            default -> null;
+        };
+    }
+
+    private static List<ResultField> describeSetting(SqlCommand.ShowSetting show) {
+        return List.of(new ResultField(show.name(), PostgresType.TEXT, -1, false));
+    }
+
+    /** Starts the query of {@code portal}, if it has one that is not started. Changes nothing. */
+    void openCursor(Portal portal) {
+        block.checkAllowed(portal.statement.command);
+        if (portal.cursor == null) {
+            portal.cursor = switch (portal.statement.command) {
+                case SqlCommand.Engine engine when !isUpdate(engine) -> startQuery(engine.sql(), portal.parameters);
+
+                case SqlCommand.ShowSetting show ->
+                    new ResultCursor.Materialized(
+                            describeSetting(show),
+                            Collections.<@Nullable Object[]>singleton(new Object[] {settings.getValue(show.name())})
+                                    .iterator(),
+                            session.createReservation(MemoryUse.STATEMENT));
+                default -> null;
+            };
+        }
+        if (portal.cursor != null) {
+            portal.formats.checkCount(portal.cursor.fields().size());
+        }
+    }
+
+    private ResultCursor startQuery(String sql, @Nullable Object[] parameters) {
+        Transaction transaction = block.getTransaction();
+        return services.statements()
+                .runQuery(
+                        session,
+                        sql,
+                        parameters,
+                        plan -> new BatchCursor(
+                                plan.columns(), transaction.executeQuery(plan.plan(), sql), session, access));
+    }
+
+    /**
+     * Runs a command that has no cursor and no input, and returns the tag of its CommandComplete.
+     *
+     * @param isLast whether an implicit transaction ends after this command
+     */
+    String executeCommand(SqlCommand command, @Nullable Object[] parameters, boolean isLast) {
+        return switch (command) {
+            case SqlCommand.Engine engine -> executeUpdate(engine, parameters, isLast);
+            case SqlCommand.CopyOut copy -> "COPY " + writeCopyData(copy);
+            case SqlCommand.Begin begin -> {
+                begin.modes().forEach((name, value) -> settings.setValue(name, value, true));
+                block.beginTransaction();
+                yield "BEGIN";
+            }
+            case SqlCommand.Commit _
+            when !block.isFailed() -> {
+                block.commitTransaction();
+                yield "COMMIT";
+            }
+            case SqlCommand.Commit _, SqlCommand.Rollback _ -> {
+                block.discardTransaction();
+                yield "ROLLBACK";
+            }
+            case SqlCommand.CreateSavepoint savepoint -> {
+                block.createSavepoint(savepoint.name());
+                yield "SAVEPOINT";
+            }
+            case SqlCommand.ReleaseSavepoint savepoint -> {
+                block.releaseSavepoint(savepoint.name());
+                yield "RELEASE";
+            }
+            case SqlCommand.RollbackToSavepoint savepoint -> {
+                block.rollBackToSavepoint(savepoint.name());
+                yield "ROLLBACK";
+            }
+            case SqlCommand.SetSettings change -> {
+                change.valuesByName().forEach((name, value) -> settings.setValue(name, value, change.isLocal()));
+                yield "SET";
+            }
+            case SqlCommand.ResetSetting reset -> {
+                settings.resetValue(reset.name(), reset.isLocal());
+                yield reset.tag();
+            }
+            case SqlCommand.Deallocate deallocation -> {
+                Optional.ofNullable(deallocation.name())
+                        .ifPresentOrElse(objects::closeStatement, objects::closeStatements);
+                yield deallocation.name() == null ? "DEALLOCATE ALL" : "DEALLOCATE";
+            }
+            case SqlCommand.DiscardAll _ -> {
+                checkOutsideTransaction("DISCARD ALL");
+                objects.closeStatements();
+                settings.resetValue(null, false);
+                yield "DISCARD ALL";
+            }
+            default -> throw new IllegalArgumentException("The command has a cursor or input: command=" + command);
+        };
+    }
+
+    private String executeUpdate(SqlCommand.Engine command, @Nullable Object[] parameters, boolean isLast) {
+        block.checkWritable();
+        StatementSyntax syntax = parseStatement(command.sql()).syntax();
+        boolean changesRows = syntax instanceof StatementSyntax.Insert || syntax instanceof StatementSyntax.Mutation;
+        if (changesRows && (block.isOpen() || !isLast)) {
+            return command.tag() + " "
+                    + services.statements()
+                            .addToTransaction(session, block.getTransaction(), command.sql(), parameters);
+        }
+        checkOutsideTransaction(command.tag());
+        try {
+            // A statement that commits by itself is evaluated again after a conflict.
+            long rowCount = services.executeUpdate(session, this, command.sql(), parameters);
+            return changesRows ? command.tag() + " " + rowCount : command.tag();
+        } catch (RuntimeException error) {
+            throw TransactionBlock.describeCommitFailure(error);
+        }
+    }
+
+    private void checkOutsideTransaction(String tag) {
+        if (block.isOpen()) {
+            throw SqlState.ACTIVE_SQL_TRANSACTION.createError(
+                    tag
+                            + " cannot be rolled back, so it cannot run inside a transaction; send it by itself in autocommit mode");
+        }
+    }
+
+    private long writeCopyData(SqlCommand.CopyOut copy) {
+        if (!parseStatement(copy.sql()).isQuery()) {
+            throw createUnsupported("COPY of a statement that is not a query");
+        }
+        try (ResultCursor cursor = startQuery(copy.sql(), new Object[0])) {
+            writer.writeCopyResponse(false, cursor.fields().size());
+            if (copy.format().hasHeader()) {
+                writer.writeCopyData(copy.format()
+                        .formatLine(
+                                cursor.fields().stream().map(ResultField::name).toArray()));
+            }
+            long rowCount = 0;
+            for (@Nullable Object[] row = cursor.readRow(); row != null; row = cursor.readRow()) {
+                cancellation.checkNotCancelled();
+                writer.writeCopyData(copy.format().formatLine(row));
+                rowCount++;
+            }
+            writer.writeSignal(MessageWriter.Signal.COPY_DONE);
+            return rowCount;
+        }
+    }
+
+    CopyLoader startCopy(SqlCommand.CopyIn copy) {
+        block.checkWritable();
+        // Unlike findTable, listTables never returns a stale definition, and the data cannot be read twice.
+        TableDefinition table = session.warehouse().listTables(session.tenantName()).stream()
+                .filter(candidate -> Identifiers.isSameName(candidate.name(), copy.tableName()))
+                .findFirst()
+                .orElseThrow(() -> SqlErrors.createTableNotFound(copy.tableName()));
+        List<Integer> columnIndexes = copy.columnNames().isEmpty()
+                ? table.schema().listVisibleIndexes()
+                : ColumnNames.resolveColumns(table, copy.columnNames());
+        Transaction transaction = block.getTransaction();
+        writer.writeCopyResponse(true, columnIndexes.size());
+        writer.flushMessages();
+        return new CopyLoader(
+                table.schema(),
+                columnIndexes,
+                copy.format(),
+                session.createReservation(MemoryUse.INGEST),
+                rows -> transaction.addRows(table, rows));
+    }
+}

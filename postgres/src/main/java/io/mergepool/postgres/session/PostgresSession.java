@@ -1,0 +1,395 @@
+package io.mergepool.postgres.session;
+
+import static io.mergepool.query.value.SqlErrors.createUnsupported;
+
+import io.mergepool.common.MergepoolException;
+import io.mergepool.frontend.statement.SqlServices;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
+import io.mergepool.postgres.copy.CopyLoader;
+import io.mergepool.postgres.wire.BinaryValues;
+import io.mergepool.postgres.wire.FormatCodes;
+import io.mergepool.postgres.wire.FrontendMessage;
+import io.mergepool.postgres.wire.MessageWriter;
+import io.mergepool.postgres.wire.PostgresException;
+import io.mergepool.postgres.wire.PostgresType;
+import io.mergepool.postgres.wire.SqlState;
+import io.mergepool.postgres.wire.TextValues;
+import io.mergepool.query.Session;
+import io.mergepool.query.TenantAccess;
+import io.mergepool.query.value.SqlErrors;
+import io.mergepool.query.value.SqlValues;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The simple query, extended query and COPY protocols of an authenticated connection. For one thread at a time, which it blocks. */
+public final class PostgresSession implements AutoCloseable {
+    /** An estimate for the objects of an idle connection. */
+    private static final long CONNECTION_BYTES = 16 << 10;
+
+    private static final long OBJECT_BYTES = 256;
+    private static final int MAX_PARAMETER_COUNT = 65_535;
+
+    /** How pgjdbc sends a java.sql.Date, for which it declares no type. */
+    private static final Pattern DATE_WITH_OFFSET = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d) [+-]\\d\\d(:\\d\\d){0,2}");
+
+    private final TenantAccess access;
+    private final MessageWriter writer;
+    private final Cancellation cancellation;
+    private final ScheduledExecutorService timer;
+    private final SessionSettings settings;
+    private final MemoryReservation memory;
+    private final PreparedObjects objects;
+    private final TransactionBlock block;
+    private final CommandExecutor executor;
+
+    /** The remaining commands of a Query message, or null in the extended protocol. */
+    private @Nullable Iterator<SqlCommand> simpleCommands;
+
+    /** An Execute of an update, which waits for the next message to show whether it is the last of its transaction. */
+    private @Nullable Portal deferredUpdate;
+
+    private @Nullable CopyLoader copy;
+    private boolean isSkippingToSync;
+    private volatile boolean isIdle;
+
+    public PostgresSession(
+            SqlServices services,
+            TenantAccess access,
+            Map<String, String> startupParameters,
+            MessageWriter writer,
+            Cancellation cancellation,
+            ScheduledExecutorService timer) {
+        this.access = access;
+        this.writer = writer;
+        this.cancellation = cancellation;
+        this.timer = timer;
+        this.settings = new SessionSettings(startupParameters);
+        Session session =
+                services.createSession(access, cancellation::cancelRequest, () -> cancellation.getCause() != null);
+        this.memory = services.memory().createReservation(access.getTenantName(), MemoryUse.INGEST);
+        try {
+            memory.reserveBytes(CONNECTION_BYTES);
+        } catch (MergepoolException error) {
+            memory.close();
+            throw error;
+        }
+        this.objects = new PreparedObjects(memory.createChild());
+        this.block = new TransactionBlock(session, settings, objects, memory.createChild());
+        this.executor = new CommandExecutor(services, session, access, settings, block, objects, cancellation, writer);
+    }
+
+    /** Completes the startup phase. */
+    public void writeGreeting(long cancellationKey) {
+        writer.writeAuthenticationOk();
+        settings.reportChanges(writer);
+        writer.writeBackendKey(cancellationKey);
+        writeReadyForQuery();
+    }
+
+    /** Returns whether the session is between requests and outside a transaction. Thread-safe. */
+    public boolean isIdle() {
+        return isIdle;
+    }
+
+    /** Answers {@code message}. Throws only an error that ends the connection. */
+    public void handleMessage(FrontendMessage message) {
+        char type = message.getType();
+        boolean endsRequest = copy == null && (type == 'S' || type == 'Q' || type == 'F');
+        // A client may still send the data of a COPY that has failed.
+        if ((isSkippingToSync && type != 'S') || (copy == null && (type == 'd' || type == 'c' || type == 'f'))) {
+            return;
+        }
+        isIdle = false;
+        isSkippingToSync = false;
+        try {
+            cancellation.startRequest().run(() -> dispatchMessage(message));
+        } catch (RuntimeException error) {
+            handleError(error, endsRequest || simpleCommands != null);
+        }
+    }
+
+    private void handleError(RuntimeException cause, boolean endsRequest) {
+        RuntimeException cancellationCause = cancellation.getCause();
+        PostgresException error = PostgresException.fromError(
+                cancellationCause == null || cause instanceof PostgresException ? cause : cancellationCause);
+        if (error.getState() == SqlState.INVALID_PASSWORD) {
+            throw error;
+        }
+        closeCopy();
+        deferredUpdate = null;
+        block.failTransaction();
+        writer.writeError(error, false);
+        if (endsRequest) {
+            writeReadyForQuery();
+        } else {
+            isSkippingToSync = true;
+            cancellation.finishRequest(objects.hasPortals());
+            writer.flushMessages();
+        }
+    }
+
+    private void dispatchMessage(FrontendMessage message) {
+        access.checkToken();
+        if (copy != null) {
+            continueCopy(copy, message);
+            return;
+        }
+        Portal update = deferredUpdate;
+        if (update != null) {
+            deferredUpdate = null;
+            runWithTimeout(() -> executePortal(update, 0, message.getType() == 'S'));
+        }
+        switch (message.getType()) {
+            case 'Q' -> {
+                simpleCommands =
+                        CommandParser.parseCommands(message.readString()).iterator();
+                runSimpleCommands(simpleCommands);
+            }
+            case 'P' -> handleParse(message);
+            case 'B' -> handleBind(message);
+            case 'D' -> runWithTimeout(() -> handleDescribe(message));
+            case 'E' -> handleExecute(objects.getPortal(message.readString()), message.readInt());
+            case 'C' -> {
+                if (readIsStatement(message)) {
+                    objects.closeStatement(message.readString());
+                } else {
+                    objects.closePortal(message.readString());
+                }
+                writer.writeSignal(MessageWriter.Signal.CLOSE_COMPLETE);
+            }
+            case 'H' -> writer.flushMessages();
+            case 'S' -> {
+                block.commitIfImplicit();
+                writeReadyForQuery();
+            }
+            case 'F' -> throw createUnsupported("The FunctionCall message");
+            default -> throw createTypeError(message);
+        }
+    }
+
+    private static PostgresException createTypeError(FrontendMessage message) {
+        return SqlState.PROTOCOL_VIOLATION.createError("Unexpected message type " + (int) message.getType());
+    }
+
+    private void writeReadyForQuery() {
+        simpleCommands = null;
+        cancellation.finishRequest(objects.hasPortals());
+        settings.reportChanges(writer);
+        writer.writeReadyForQuery(block.getStatus());
+        writer.flushMessages();
+        isIdle = !block.isOpen();
+    }
+
+    /** Returns early at a COPY FROM STDIN, whose end resumes it. */
+    private void runSimpleCommands(Iterator<SqlCommand> commands) {
+        while (commands.hasNext() && copy == null) {
+            try (Portal portal = new Portal(
+                    new PreparedCommand(commands.next(), List.of(), 0), new Object[0], FormatCodes.TEXT, 0)) {
+                runWithTimeout(() -> {
+                    executor.openCursor(portal);
+                    if (portal.cursor != null) {
+                        portal.writeDescription(writer);
+                    }
+                    executePortal(portal, 0, !commands.hasNext());
+                });
+            }
+        }
+        if (copy == null) {
+            block.commitIfImplicit();
+            writeReadyForQuery();
+        }
+    }
+
+    private void handleParse(FrontendMessage message) {
+        String name = message.readString();
+        if (name.isEmpty()) {
+            objects.closeStatement(name);
+        }
+        List<SqlCommand> commands = CommandParser.parseCommands(message.readString());
+        if (commands.size() > 1) {
+            throw SqlState.SYNTAX_ERROR.createError("Expected one statement to prepare, found " + commands.size());
+        }
+        SqlCommand command = commands.getFirst();
+        block.checkAllowed(command);
+        int declaredCount = message.readUnsignedShort();
+        int parameterCount = Math.clamp(executor.countParameters(command), declaredCount, MAX_PARAMETER_COUNT);
+        List<PostgresType> types = new ArrayList<>();
+        for (int index = 0; index < parameterCount; index++) {
+            types.add(PostgresType.fromOid(index < declaredCount ? message.readInt() : 0));
+        }
+        objects.addStatement(
+                name,
+                new PreparedCommand(
+                        command,
+                        types,
+                        OBJECT_BYTES + 2L * message.getSizeBytes() + (long) Long.BYTES * parameterCount));
+        writer.writeSignal(MessageWriter.Signal.PARSE_COMPLETE);
+    }
+
+    private void handleBind(FrontendMessage message) {
+        String portalName = message.readString();
+        PreparedCommand statement = objects.getStatement(message.readString());
+        block.checkAllowed(statement.command);
+        FormatCodes formats = FormatCodes.readCodes(message);
+        @Nullable Object[] parameters = new Object[message.readUnsignedShort()];
+        formats.checkCount(parameters.length);
+        if (parameters.length != statement.parameterTypes.size()) {
+            throw SqlState.PROTOCOL_VIOLATION.createError("Bind has %d values for %d parameters"
+                    .formatted(parameters.length, statement.parameterTypes.size()));
+        }
+        for (int index = 0; index < parameters.length; index++) {
+            int length = message.readInt();
+            parameters[index] = length == -1
+                    ? null
+                    : decodeParameter(statement, index, message.readBytes(length), formats.isBinary(index));
+        }
+        long sizeBytes = statement.sizeBytes + 2L * message.getSizeBytes() + SqlValues.estimateSizeBytes(parameters);
+        objects.addPortal(portalName, new Portal(statement, parameters, FormatCodes.readCodes(message), sizeBytes));
+        writer.writeSignal(MessageWriter.Signal.BIND_COMPLETE);
+    }
+
+    private Object decodeParameter(PreparedCommand statement, int index, byte[] bytes, boolean isBinary) {
+        if (isBinary) {
+            return BinaryValues.decodeValue(resolveParameterType(statement, index), bytes);
+        }
+        String text = TextValues.decodeText(bytes, 0, bytes.length);
+        Matcher date = DATE_WITH_OFFSET.matcher(text);
+        if (date.matches()) {
+            PostgresType type = resolveParameterType(statement, index);
+            if (type == PostgresType.DATE || type == PostgresType.TIMESTAMPTZ) {
+                return TextValues.parseValue(type, text.replace(" ", " 00:00:00"));
+            }
+        }
+        return TextValues.parseValue(statement.parameterTypes.get(index), text);
+    }
+
+    private PostgresType resolveParameterType(PreparedCommand statement, int index) {
+        if (statement.parameterTypes.get(index) != PostgresType.UNKNOWN) {
+            return statement.parameterTypes.get(index);
+        }
+        if (statement.inferredTypes == null) {
+            statement.inferredTypes = executor.describeStatement(statement).parameterTypes();
+        }
+        return statement.inferredTypes.get(index);
+    }
+
+    private static boolean readIsStatement(FrontendMessage message) {
+        char kind = message.readByte();
+        if (kind != 'S' && kind != 'P') {
+            throw SqlState.PROTOCOL_VIOLATION.createError("Expected the object kind S or P, found byte " + (int) kind);
+        }
+        return kind == 'S';
+    }
+
+    private void handleDescribe(FrontendMessage message) {
+        if (readIsStatement(message)) {
+            PreparedCommand statement = objects.getStatement(message.readString());
+            CommandExecutor.Description description = executor.describeStatement(statement);
+            statement.inferredTypes = description.parameterTypes();
+            statement.announcedFields = description.fields();
+            writer.writeParameterDescription(description.parameterTypes());
+            writer.writeRowDescription(description.fields(), FormatCodes.TEXT);
+        } else {
+            Portal portal = objects.getPortal(message.readString());
+            executor.openCursor(portal);
+            portal.writeDescription(writer);
+        }
+    }
+
+    private void handleExecute(Portal portal, int maxRowCount) {
+        if (executor.isUpdate(portal.statement.command)) {
+            deferredUpdate = portal;
+        } else {
+            runWithTimeout(() -> executePortal(portal, maxRowCount, false));
+        }
+    }
+
+    private void executePortal(Portal portal, int maxRowCount, boolean isLast) {
+        executor.openCursor(portal);
+        if (portal.cursor != null) {
+            portal.writeRows(writer, maxRowCount, cancellation);
+            return;
+        }
+        if (portal.isExecuted) {
+            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.createError("The portal has already been executed");
+        }
+        portal.isExecuted = true;
+        switch (portal.statement.command) {
+            case SqlCommand.Empty _ -> writer.writeSignal(MessageWriter.Signal.EMPTY_QUERY);
+            case SqlCommand.CopyIn command -> copy = executor.startCopy(command);
+            case SqlCommand command ->
+                completeCommand(executor.executeCommand(command, portal.parameters, isLast), isLast);
+        }
+    }
+
+    /** The last command of an implicit transaction is acknowledged only once that is committed. */
+    private void completeCommand(String tag, boolean isLast) {
+        if (isLast) {
+            block.commitIfImplicit();
+        }
+        writer.writeCommandComplete(tag);
+    }
+
+    private void runWithTimeout(Runnable statement) {
+        cancellation.checkNotCancelled();
+        long timeoutMillis = Long.parseLong(settings.getValue(SessionSettings.STATEMENT_TIMEOUT));
+        if (timeoutMillis == 0) {
+            statement.run();
+            return;
+        }
+        ScheduledFuture<?> timeout = timer.schedule(
+                () -> cancellation.cancelRequest(SqlState.QUERY_CANCELED.createError(
+                        "The statement exceeded statement_timeout = %d ms".formatted(timeoutMillis))),
+                timeoutMillis,
+                TimeUnit.MILLISECONDS);
+        try {
+            statement.run();
+        } finally {
+            timeout.cancel(false);
+        }
+    }
+
+    private void continueCopy(CopyLoader loader, FrontendMessage message) {
+        cancellation.checkNotCancelled();
+        switch (message.getType()) {
+            case 'd' -> loader.addChunk(message.readBody());
+            case 'c' -> {
+                long rowCount = loader.finishInput();
+                closeCopy();
+                completeCommand("COPY " + rowCount, simpleCommands != null && !simpleCommands.hasNext());
+                if (simpleCommands != null) {
+                    runSimpleCommands(simpleCommands);
+                }
+            }
+            case 'f' ->
+                throw SqlState.QUERY_CANCELED.createError(
+                        "The client ended COPY: " + SqlErrors.quoteValue(message.readString()));
+            case 'H', 'S' -> {}
+            default -> throw createTypeError(message);
+        }
+    }
+
+    private void closeCopy() {
+        if (copy != null) {
+            copy.close();
+            copy = null;
+        }
+    }
+
+    @Override
+    public void close() {
+        closeCopy();
+        block.discardTransaction();
+        objects.close();
+        memory.close();
+    }
+}

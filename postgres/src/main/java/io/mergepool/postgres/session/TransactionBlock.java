@@ -1,0 +1,180 @@
+package io.mergepool.postgres.session;
+
+import static io.mergepool.query.value.SqlErrors.createUnsupported;
+
+import com.google.common.collect.Lists;
+import io.mergepool.frontend.statement.Transaction;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.postgres.wire.PostgresException;
+import io.mergepool.postgres.wire.SqlState;
+import io.mergepool.query.Session;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The transaction of a connection: explicit after BEGIN, and otherwise implicit until the next ReadyForQuery. */
+final class TransactionBlock {
+    private static final int MAX_SAVEPOINT_COUNT = 1000;
+    private static final int SAVEPOINT_BYTES = 2048;
+
+    private record Savepoint(String name, long writeCount, SessionSettings.State settings) {}
+
+    private final Session session;
+    private final SessionSettings settings;
+    private final PreparedObjects objects;
+    private final MemoryReservation savepointMemory;
+    private final List<Savepoint> savepoints = new ArrayList<>();
+    private SessionSettings.State committedSettings;
+    private @Nullable Transaction transaction;
+    private boolean isExplicit;
+    private boolean isFailed;
+
+    TransactionBlock(
+            Session session, SessionSettings settings, PreparedObjects objects, MemoryReservation savepointMemory) {
+        this.session = session;
+        this.settings = settings;
+        this.objects = objects;
+        this.savepointMemory = savepointMemory;
+        this.committedSettings = settings.getState();
+    }
+
+    /** Returns the status byte of ReadyForQuery. */
+    char getStatus() {
+        return isFailed ? 'E' : isExplicit ? 'T' : 'I';
+    }
+
+    boolean isFailed() {
+        return isFailed;
+    }
+
+    /** Returns whether a statement that commits by itself would split this transaction. */
+    boolean isOpen() {
+        return isExplicit || getWriteCount() > 0;
+    }
+
+    private long getWriteCount() {
+        return transaction == null ? 0 : transaction.getWriteCount();
+    }
+
+    Transaction getTransaction() {
+        if (transaction == null) {
+            transaction = new Transaction(session);
+        }
+        return transaction;
+    }
+
+    void checkAllowed(SqlCommand command) {
+        if (isFailed
+                && !(command instanceof SqlCommand.Commit
+                        || command instanceof SqlCommand.Rollback
+                        || command instanceof SqlCommand.RollbackToSavepoint
+                        || command instanceof SqlCommand.Empty)) {
+            throw SqlState.IN_FAILED_SQL_TRANSACTION.createError(
+                    "The transaction has failed; statements are refused until ROLLBACK");
+        }
+    }
+
+    void checkWritable() {
+        if (settings.getValue(SessionSettings.READ_ONLY).equals("on")) {
+            throw SqlState.READ_ONLY_SQL_TRANSACTION.createError("A read-only transaction cannot change a table");
+        }
+    }
+
+    void beginTransaction() {
+        isExplicit = true;
+    }
+
+    void commitTransaction() {
+        isExplicit = false;
+        objects.closePortals();
+        Transaction committed = transaction;
+        if (committed != null) {
+            try {
+                committed.commitChanges();
+            } catch (RuntimeException error) {
+                throw describeCommitFailure(error);
+            }
+        }
+        settings.clearLocalValues();
+        committedSettings = settings.getState();
+        discardTransaction();
+    }
+
+    /** Distinguishes a commit whose outcome is unknown from one that was refused. */
+    static PostgresException describeCommitFailure(RuntimeException cause) {
+        PostgresException error = PostgresException.fromError(cause);
+        return error.getState() == SqlState.SYSTEM_ERROR
+                ? SqlState.STATEMENT_COMPLETION_UNKNOWN.createError(
+                        "The changes may or may not be committed: " + error.getMessage())
+                : error;
+    }
+
+    void commitIfImplicit() {
+        if (!isExplicit) {
+            commitTransaction();
+        }
+    }
+
+    /** Drops all that is not committed. */
+    void discardTransaction() {
+        objects.closePortals();
+        if (transaction != null) {
+            transaction.close();
+            transaction = null;
+        }
+        settings.restoreState(committedSettings);
+        removeSavepoints(0);
+        isExplicit = false;
+        isFailed = false;
+    }
+
+    void failTransaction() {
+        if (isExplicit) {
+            isFailed = true;
+        } else {
+            discardTransaction();
+        }
+    }
+
+    void createSavepoint(String name) {
+        if (!isExplicit) {
+            throw SqlState.NO_ACTIVE_SQL_TRANSACTION.createError(
+                    "SAVEPOINT needs a transaction that BEGIN has started");
+        }
+        if (savepoints.size() == MAX_SAVEPOINT_COUNT) {
+            throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError(
+                    "The transaction has its limit of %d savepoints".formatted(MAX_SAVEPOINT_COUNT));
+        }
+        savepointMemory.reserveBytes(SAVEPOINT_BYTES);
+        savepoints.add(new Savepoint(name, getWriteCount(), settings.getState()));
+    }
+
+    void releaseSavepoint(String name) {
+        removeSavepoints(findSavepointIndex(name));
+    }
+
+    void rollBackToSavepoint(String name) {
+        int index = findSavepointIndex(name);
+        if (savepoints.get(index).writeCount() != getWriteCount()) {
+            throw createUnsupported("ROLLBACK TO a savepoint after which rows were written");
+        }
+        settings.restoreState(savepoints.get(index).settings());
+        removeSavepoints(index + 1);
+        isFailed = false;
+    }
+
+    private void removeSavepoints(int retainedCount) {
+        while (savepoints.size() > retainedCount) {
+            savepoints.removeLast();
+            savepointMemory.releaseBytes(SAVEPOINT_BYTES);
+        }
+    }
+
+    private int findSavepointIndex(String name) {
+        int index = Lists.transform(savepoints, Savepoint::name).lastIndexOf(name);
+        if (index < 0) {
+            throw SqlState.INVALID_SAVEPOINT_SPECIFICATION.createError("Savepoint %s does not exist".formatted(name));
+        }
+        return index;
+    }
+}
