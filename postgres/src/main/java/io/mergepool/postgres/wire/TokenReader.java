@@ -124,21 +124,14 @@ public final class TokenReader {
     }
 
     public boolean isAtString() {
-        return peekToken(isAt("E") ? 1 : 0).kind() == Token.Kind.STRING;
+        return peekToken(0).kind() == Token.Kind.STRING;
     }
 
-    /** Reads 'text' or E'text'. */
     public String parseString() {
         if (!isAtString()) {
             throw createSyntaxError("a string");
         }
-        try {
-            return acceptText("E")
-                    ? readToken().text().translateEscapes()
-                    : readToken().text();
-        } catch (IllegalArgumentException error) {
-            throw SqlState.SYNTAX_ERROR.createError(String.valueOf(error.getMessage()));
-        }
+        return readToken().text();
     }
 
     public PostgresException createSyntaxError(String expected) {

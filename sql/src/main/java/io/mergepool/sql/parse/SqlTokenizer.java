@@ -30,6 +30,9 @@ public final class SqlTokenizer {
         if (first == '\'' || first == '"') {
             return readQuoted(first);
         }
+        if (isAnyAt(index, "eE") && isAnyAt(index + 1, "'")) {
+            return readEscapeString();
+        }
         if (isAnyAt(index, "nN") && isAnyAt(index + 1, "'")) {
             index++;
             return readQuoted('\'');
@@ -92,6 +95,29 @@ public final class SqlTokenizer {
             text.append(quote);
             index++;
         }
+    }
+
+    /** Reads PostgreSQL's E'text', without its numeric escape sequences. */
+    private Token readEscapeString() {
+        int start = index;
+        index += 2;
+        StringBuilder text = new StringBuilder();
+        while (index < sql.length()) {
+            char character = sql.charAt(index++);
+            if (character == '\\') {
+                if (!isAnyAt(index, "bfnrt\\'\"")) {
+                    throw createSyntaxError(index, "b, f, n, r, t, \\ or a quote", "another escape sequence");
+                }
+                text.append(sql.substring(index - 1, index + 1).translateEscapes());
+                index++;
+            } else if (character == '\'' && !isAnyAt(index, "'")) {
+                return new Token(Token.Kind.STRING, text.toString(), "", start, index);
+            } else {
+                text.append(character);
+                index += character == '\'' ? 1 : 0;
+            }
+        }
+        throw createSyntaxError(start, "a closing '", "the end of the statement");
     }
 
     private void skipSpaceAndComments() {
