@@ -121,7 +121,7 @@ record CommandExecutor(
     }
 
     private static List<ResultField> describeSetting(SqlCommand.ShowSetting show) {
-        return List.of(new ResultField(show.name(), PostgresType.TEXT, -1, false));
+        return List.of(new ResultField(show.name(), PostgresType.TEXT, -1));
     }
 
     /** Starts the query of {@code portal}, if it has one that is not started. Changes nothing. */

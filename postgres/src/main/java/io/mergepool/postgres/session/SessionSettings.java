@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The run-time parameters of a connection. A value that the server would not honor is refused. */
@@ -157,13 +156,6 @@ final class SessionSettings {
                 .getOrDefault(
                         Ascii.toLowerCase(name),
                         source.sessionValues().getOrDefault(setting.name(), setting.defaultValue()));
-    }
-
-    Map<String, String> listValues() {
-        return Maps.toMap(
-                Stream.concat(SETTINGS_BY_NAME.values().stream().map(Setting::name), Stream.of(ISOLATION, READ_ONLY))
-                        .toList(),
-                this::getValue);
     }
 
     void setValue(String name, String text, boolean isLocal) {

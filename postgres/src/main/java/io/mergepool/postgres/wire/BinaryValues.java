@@ -95,9 +95,7 @@ public final class BinaryValues {
 
     /** Writes {@code value}, which the type of {@code field} must hold exactly. */
     static void writeValue(ByteBuf output, ResultField field, Object value) {
-        if (field.isArray()) {
-            throw createUnsupported("An array in binary format");
-        }
+
         switch (field.type()) {
             case BOOL -> output.writeBoolean((Boolean) value);
             case INT4 -> output.writeInt(Math.toIntExact((Long) value));

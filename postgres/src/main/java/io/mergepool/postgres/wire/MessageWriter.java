@@ -122,7 +122,7 @@ public final class MessageWriter {
                 // No source table or column is named.
                 buffer.writeInt(0).writeShort(0);
                 buffer.writeInt(field.getTypeOid())
-                        .writeShort(field.isArray() ? -1 : field.type().getSizeBytes())
+                        .writeShort(field.type().getSizeBytes())
                         .writeInt(field.typeModifier())
                         .writeShort(formats.isBinary(index) ? 1 : 0);
             }

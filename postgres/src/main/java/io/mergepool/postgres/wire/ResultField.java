@@ -8,19 +8,18 @@ import io.mergepool.format.ColumnType;
  *
  * @param typeModifier the precision and scale of a NUMERIC, as in pg_attribute.atttypmod; otherwise -1
  */
-public record ResultField(String name, PostgresType type, int typeModifier, boolean isArray) {
-    public static final int TYPE_MODIFIER_OFFSET = 4;
+public record ResultField(String name, PostgresType type, int typeModifier) {
+    private static final int TYPE_MODIFIER_OFFSET = 4;
 
     public static ResultField fromColumn(Column column) {
         ColumnType type = column.type();
         return new ResultField(
                 column.name(),
                 PostgresType.fromColumnType(type),
-                type.precision() == 0 ? -1 : (type.precision() << 16) + type.scale() + TYPE_MODIFIER_OFFSET,
-                false);
+                type.precision() == 0 ? -1 : (type.precision() << 16) + type.scale() + TYPE_MODIFIER_OFFSET);
     }
 
     public int getTypeOid() {
-        return isArray ? type.getArrayOid() : type.getOid();
+        return type.getOid();
     }
 }

@@ -8,7 +8,6 @@ public enum SqlState {
     FEATURE_NOT_SUPPORTED("0A000"),
     /** Drivers recognize this error by its routine, and prepare the statement again. */
     RESULT_TYPE_CHANGED("0A000"),
-    CARDINALITY_VIOLATION("21000"),
     NUMERIC_VALUE_OUT_OF_RANGE("22003"),
     DIVISION_BY_ZERO("22012"),
     CHARACTER_NOT_IN_REPERTOIRE("22021"),
@@ -34,7 +33,6 @@ public enum SqlState {
     SYNTAX_ERROR("42601"),
     UNDEFINED_COLUMN("42703"),
     UNDEFINED_OBJECT("42704"),
-    UNDEFINED_FUNCTION("42883"),
     UNDEFINED_TABLE("42P01"),
     DUPLICATE_CURSOR("42P03"),
     DUPLICATE_PREPARED_STATEMENT("42P05"),

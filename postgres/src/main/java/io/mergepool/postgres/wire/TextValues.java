@@ -2,24 +2,19 @@ package io.mergepool.postgres.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import io.mergepool.format.ColumnType;
 import io.mergepool.query.value.Casts;
 import io.mergepool.query.value.SqlValues;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
-/** The text format of {@link SqlValues}, and of the lists that catalog queries return. */
+/** The text format of {@link SqlValues}. */
 public final class TextValues {
     private static final Pattern ZONE_OFFSET =
             Pattern.compile("(?<=:\\d\\d(\\.\\d{1,9})?) ?(Z|[+-]\\d\\d(:?\\d\\d){0,2})$");
-    private static final CharMatcher ARRAY_SYNTAX = CharMatcher.anyOf("{},\"\\").or(CharMatcher.whitespace());
 
     private TextValues() {}
 
@@ -58,8 +53,6 @@ public final class TextValues {
             }
             case LocalDate date -> convertYear(date.toString());
             case Instant instant -> convertYear(Casts.formatValue(instant) + "+00");
-            case List<?> elements ->
-                elements.stream().map(TextValues::formatElement).collect(Collectors.joining(",", "{", "}"));
             default -> Casts.formatValue(value);
         };
     }
@@ -72,15 +65,5 @@ public final class TextValues {
         int yearEnd = text.indexOf('-', 1);
         return String.format(
                 Locale.ROOT, "%04d%s BC", 1 - Integer.parseInt(text.substring(0, yearEnd)), text.substring(yearEnd));
-    }
-
-    private static String formatElement(@Nullable Object element) {
-        if (element == null) {
-            return "NULL";
-        }
-        String text = formatValue(element);
-        return text.isEmpty() || text.equalsIgnoreCase("NULL") || ARRAY_SYNTAX.matchesAnyOf(text)
-                ? '"' + text.replace("\\", "\\\\").replace("\"", "\\\"") + '"'
-                : text;
     }
 }
