@@ -111,7 +111,7 @@ public final class Transaction implements AutoCloseable {
     }
 
     private final class TrackedChanges implements ChangeSet {
-        private final ChangeSet delegate = session.createChangeSet();
+        private final ChangeSet delegate = session.createChangeSet(session::checkNotCancelled);
         private final MemoryReservation memory = session.createReservation(MemoryUse.STATEMENT);
 
         @Override
