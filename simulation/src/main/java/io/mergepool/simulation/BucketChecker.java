@@ -1,33 +1,28 @@
 package io.mergepool.simulation;
 
-import io.mergepool.format.key.PartitionRanges;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Sets;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.function.BinaryOperator;
-import java.util.Comparator;
-import java.util.NavigableMap;
-import io.mergepool.protocol.ShardLogState;
-import io.mergepool.protocol.ScalarValue;
-import io.mergepool.protocol.LogEntry;
-import io.mergepool.protocol.LogSection;
-import io.mergepool.protocol.PartitionRange;
-import io.mergepool.format.vector.Values;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.DeltaFile;
+import io.mergepool.format.key.PartitionRanges;
+import io.mergepool.format.vector.Values;
 import io.mergepool.protocol.CatalogPart;
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.IndexCheckpoint;
 import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.protocol.LogCheckpoint;
+import io.mergepool.protocol.LogEntry;
+import io.mergepool.protocol.LogSection;
 import io.mergepool.protocol.LogSlot;
 import io.mergepool.protocol.Manifest;
+import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
+import io.mergepool.protocol.ScalarValue;
 import io.mergepool.protocol.ShardId;
+import io.mergepool.protocol.ShardLogState;
 import io.mergepool.protocol.StreamRecord;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.ShardHostConfiguration;
@@ -38,14 +33,19 @@ import io.mergepool.storage.ShardTable;
 import io.mergepool.store.ObjectStore.ObjectSummary;
 import io.mergepool.store.StoredMessages;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Follows every change to the bucket and checks the invariants of manifests, installs and deletions. */
@@ -193,38 +193,50 @@ final class BucketChecker implements SimulatedBucket.Listener {
             return;
         }
         SlotDrops drops = new SlotDrops(matcher.group(2), ArrayListMultimap.create());
-        for (LogSection section : StoredMessages.decodeMessage(key, body, LogSlot.parser()).getSectionsList()) {
+        for (LogSection section :
+                StoredMessages.decodeMessage(key, body, LogSlot.parser()).getSectionsList()) {
             section.getEntriesList().stream()
                     .filter(entry -> entry.getKind() == LogEntry.Kind.DROP_PARTITIONS)
                     .forEach(entry -> drops.ranges().put(section.getShard(), entry.getPartitions()));
         }
-        dropsByStream.computeIfAbsent(Integer.parseInt(matcher.group(1)), _ -> new TreeMap<>())
+        dropsByStream
+                .computeIfAbsent(Integer.parseInt(matcher.group(1)), _ -> new TreeMap<>())
                 .merge(BucketLayout.parseSlot(key), drops, BinaryOperator.maxBy(Comparator.comparing(SlotDrops::key)));
     }
 
     private boolean containsId(PartitionRange range, long id) {
         ScalarValue day = Values.createScalar(id / TestTable.IDS_PER_DAY);
         return range.equals(PartitionRange.getDefaultInstance())
-                || new PartitionRanges(cluster.table.schema()).computeOverlap(range, day, day) == PartitionRanges.Overlap.ALL;
+                || new PartitionRanges(cluster.table.schema()).computeOverlap(range, day, day)
+                        == PartitionRanges.Overlap.ALL;
     }
 
     /** Applies the drops in the slots that {@code manifest} covers first to the earlier flushes' rows. Returns whether there is one. */
     private boolean applyFlushedDrops(ShardHistory history, Manifest manifest) {
         ShardLogState previous = history.manifest.getLog();
         long endSlot = manifest.getLog().getNextSlot();
-        List<PartitionRange> ranges = dropsByStream.getOrDefault(previous.getStreamIndex(), new TreeMap<>())
-                .subMap(Math.min(previous.getNextSlot(), endSlot), endSlot).values().stream()
-                .flatMap(drops -> drops.ranges().get(manifest.getShard()).stream()).toList();
+        List<PartitionRange> ranges = dropsByStream
+                .getOrDefault(previous.getStreamIndex(), new TreeMap<>())
+                .subMap(Math.min(previous.getNextSlot(), endSlot), endSlot)
+                .values()
+                .stream()
+                .flatMap(drops -> drops.ranges().get(manifest.getShard()).stream())
+                .toList();
         ranges.forEach(range -> history.rows.keySet().removeIf(id -> containsId(range, id)));
         return !ranges.isEmpty();
     }
 
     private void applyDeltaFile(ShardHistory history, FileMetadata file, byte[] body, long flushedSequence) {
-        List<Map.Entry<Long, Optional<TestTable.Row>>> changes = DeltaFile.read(body).blocks().stream().flatMap(block -> TestTable.listChanges(block).stream()).toList();
+        List<Map.Entry<Long, Optional<TestTable.Row>>> changes = DeltaFile.read(body).blocks().stream()
+                .flatMap(block -> TestTable.listChanges(block).stream())
+                .toList();
         for (int index = 0; index < changes.size(); index++) {
             long sequence = file.getMinSequence() + index;
             long id = changes.get(index).getKey();
-            if (sequence > flushedSequence && file.getDroppedPartitionsList().stream().noneMatch(drop -> sequence <= drop.getMaxSequence() && containsId(drop.getPartitions(), id))) {
+            if (sequence > flushedSequence
+                    && file.getDroppedPartitionsList().stream()
+                            .noneMatch(drop ->
+                                    sequence <= drop.getMaxSequence() && containsId(drop.getPartitions(), id))) {
                 TestTable.applyChanges(history.rows, List.of(changes.get(index)));
             }
         }

@@ -1,39 +1,37 @@
 package io.mergepool.simulation;
 
-import io.mergepool.protocol.CommitRequest;
-import io.mergepool.protocol.TenantPolicy;
-import io.mergepool.protocol.CatalogTenant;
-import io.mergepool.protocol.JobStatus;
-import io.mergepool.protocol.ShardId;
-import io.mergepool.protocol.TenantTable;
-import io.mergepool.protocol.CatalogEdit;
-import io.mergepool.protocol.PartitionRange;
-import io.mergepool.shard.ledger.CommitRecords;
-import io.mergepool.format.key.PartitionRanges;
-import io.mergepool.storage.visibility.VisibilityVerifier;
-import io.mergepool.storage.ShardSnapshot;
-import io.mergepool.storage.ShardRead;
-import io.mergepool.common.SafetyRule;
-import io.mergepool.testsupport.DetectsRemoval;
-import io.mergepool.shard.write.BacklogBound;
-import io.mergepool.format.vector.Values;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.mergepool.common.SafetyRule;
+import io.mergepool.format.key.PartitionRanges;
+import io.mergepool.format.vector.Values;
+import io.mergepool.protocol.CatalogEdit;
+import io.mergepool.protocol.CatalogTenant;
+import io.mergepool.protocol.CommitRequest;
+import io.mergepool.protocol.JobStatus;
+import io.mergepool.protocol.PartitionRange;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.protocol.TenantPolicy;
+import io.mergepool.protocol.TenantTable;
+import io.mergepool.shard.ledger.CommitRecords;
+import io.mergepool.shard.write.BacklogBound;
+import io.mergepool.storage.ShardRead;
+import io.mergepool.storage.ShardSnapshot;
+import io.mergepool.storage.visibility.VisibilityVerifier;
+import io.mergepool.testsupport.DetectsRemoval;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import java.util.stream.IntStream;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Catalog edits that owners apply from the log: added columns, truncations and partition drops. */
 class TableEditTest {
@@ -46,9 +44,14 @@ class TableEditTest {
     private void startCluster(TestTable initialTable, int shardCount) {
         table = initialTable;
         script = new ScriptedCluster(new BacklogBound(1_000_000, 1L << 30, 10_000), table);
-        commitEdit(CatalogEdit.newBuilder().setCreateTenant(CatalogEdit.CreateTenant.newBuilder()
-                .setTokenHash(ByteString.copyFrom(new byte[32]))
-                .addImportedTables(TenantTable.newBuilder().setTableId(SHARD.getTableId()).setName("table").setShardCount(shardCount).setSchema(table.schema().toMessage()))));
+        commitEdit(CatalogEdit.newBuilder()
+                .setCreateTenant(CatalogEdit.CreateTenant.newBuilder()
+                        .setTokenHash(ByteString.copyFrom(new byte[32]))
+                        .addImportedTables(TenantTable.newBuilder()
+                                .setTableId(SHARD.getTableId())
+                                .setName("table")
+                                .setShardCount(shardCount)
+                                .setSchema(table.schema().toMessage()))));
     }
 
     private void startCluster() {
@@ -57,11 +60,11 @@ class TableEditTest {
 
     @DetectsRemoval(SafetyRule.TABLE_EDIT_FENCES_JOBS)
     void fencesRunningMergeWithoutNewEpoch() {
- verifyDropDuringMerge(0);
- verifyDropDuringMerge(ALL_DAYS);
-}
+        verifyDropDuringMerge(0);
+        verifyDropDuringMerge(ALL_DAYS);
+    }
 
- private void verifyDropDuringMerge(int day) {
+    private void verifyDropDuringMerge(int day) {
         startCluster();
         script.upsertRows(1, 1, 2, 17, 18);
         script.compactFully();
@@ -80,11 +83,11 @@ class TableEditTest {
 
     @DetectsRemoval(SafetyRule.QUEUED_INSTALL_PRECEDES_TABLE_EDIT)
     void appliesDropWhileSwapOfInstallIsInFlight() {
- verifyDropDuringSwap(0);
- verifyDropDuringSwap(ALL_DAYS);
-}
+        verifyDropDuringSwap(0);
+        verifyDropDuringSwap(ALL_DAYS);
+    }
 
- private void verifyDropDuringSwap(int day) {
+    private void verifyDropDuringSwap(int day) {
         startCluster();
         script.upsertRows(1, 1, 2, 17, 18);
         ScriptedCluster.Attempt attempt = script.beginDeltaMerge().uploadOutputs();
@@ -180,7 +183,9 @@ class TableEditTest {
             script.upsertRows(3, 1, 17, 18);
             script.simulator.advanceTime(Duration.ofSeconds(5));
 
-            ShardSnapshot snapshot = script.simulator.waitForResult(read.acquireSnapshots(position)).getFirst();
+            ShardSnapshot snapshot = script.simulator
+                    .waitForResult(read.acquireSnapshots(position))
+                    .getFirst();
             assertThat(snapshot.schema).isEqualTo(script.cluster.table.schema());
             assertThat(TestTable.readRows(script.simulator, snapshot)).isEqualTo(earlierRows);
         }
@@ -201,7 +206,14 @@ class TableEditTest {
         startCluster(hasVersions ? initialTable.addVersioning(Duration.ofDays(1)) : initialTable, 1);
         for (int step = 0; step < 150; step++) {
             switch (random.nextInt(14)) {
-                case 0 -> dropDay(random.nextInt(4) == 0 || table.schema().partitionColumnIndex().isEmpty() ? ALL_DAYS : random.nextInt(3));
+                case 0 ->
+                    dropDay(
+                            random.nextInt(4) == 0
+                                            || table.schema()
+                                                    .partitionColumnIndex()
+                                                    .isEmpty()
+                                    ? ALL_DAYS
+                                    : random.nextInt(3));
                 case 1 -> addColumn();
                 case 2 -> script.simulator.advanceTime(Duration.ofMillis(random.nextInt(4000)));
                 case 3 -> script.requestCompaction(random.nextInt(4) == 0);
@@ -233,39 +245,59 @@ class TableEditTest {
         script.owner.getStatus().getJobsList().stream()
                 .filter(job -> job.getState() == JobStatus.State.QUEUED)
                 .findFirst()
-                .ifPresent(job -> assertThat(script.beginAttempt(job.getJob().getJobId()).uploadOutputs().reportResult().getRejectionCause()).isEmpty());
+                .ifPresent(job -> assertThat(script.beginAttempt(job.getJob().getJobId())
+                                .uploadOutputs()
+                                .reportResult()
+                                .getRejectionCause())
+                        .isEmpty());
     }
 
     private void writeRandomRows(SplittableRandom random, boolean hasVersions) {
         List<Map.Entry<Long, Optional<TestTable.Row>>> changes = random.longs(6, 0, 3 * TestTable.IDS_PER_DAY)
-                .mapToObj(id -> Map.entry(id, Optional.of(new TestTable.Row(
-                        random.nextLong(table.countAddedColumns() + 1L) * TestTable.VALUES_PER_WIDTH + random.nextInt(100), 0))
-                        .filter(_ -> hasVersions || random.nextInt(4) > 0)))
+                .mapToObj(id -> Map.entry(
+                        id,
+                        Optional.of(new TestTable.Row(
+                                        random.nextLong(table.countAddedColumns() + 1L) * TestTable.VALUES_PER_WIDTH
+                                                + random.nextInt(100),
+                                        0))
+                                .filter(_ -> hasVersions || random.nextInt(4) > 0)))
                 .toList();
         script.simulator.waitForResult(script.commitRows(table.createBatch(changes)));
         for (Map.Entry<Long, Optional<TestTable.Row>> change : changes) {
             TestTable.Row current = script.expectedRows.get(change.getKey());
-            if (!hasVersions || current == null || current.value() <= change.getValue().orElseThrow().value()) {
+            if (!hasVersions
+                    || current == null
+                    || current.value() <= change.getValue().orElseThrow().value()) {
                 TestTable.applyChanges(script.expectedRows, List.of(change));
             }
         }
     }
 
     private void dropDay(int day) {
-        PartitionRange range = day == ALL_DAYS ? PartitionRange.getDefaultInstance() : new PartitionRanges(table.schema()).selectValue(Values.createScalar(day));
-        commitEdit(CatalogEdit.newBuilder().setDropPartitions(CatalogEdit.DropPartitions.newBuilder().setPartitions(range)));
+        PartitionRange range = day == ALL_DAYS
+                ? PartitionRange.getDefaultInstance()
+                : new PartitionRanges(table.schema()).selectValue(Values.createScalar(day));
+        commitEdit(CatalogEdit.newBuilder()
+                .setDropPartitions(CatalogEdit.DropPartitions.newBuilder().setPartitions(range)));
         script.expectedRows.keySet().removeIf(id -> day == ALL_DAYS || id / TestTable.IDS_PER_DAY == day);
     }
 
     private void addColumn() {
         table = table.addColumn();
-        commitEdit(CatalogEdit.newBuilder().setAddColumn(CatalogEdit.AddColumn.newBuilder().setIgnoresExisting(true).setColumn(table.schema().toMessage().getColumnsList().getLast())));
+        commitEdit(CatalogEdit.newBuilder()
+                .setAddColumn(CatalogEdit.AddColumn.newBuilder()
+                        .setIgnoresExisting(true)
+                        .setColumn(table.schema().toMessage().getColumnsList().getLast())));
     }
 
     private void commitEdit(CatalogEdit.Builder edit) {
-        CatalogTenant tenant = CatalogTenant.newBuilder().setPolicy(TenantPolicy.newBuilder().setTenantName("tenant")).setTenantId("tenant".hashCode()).build();
+        CatalogTenant tenant = CatalogTenant.newBuilder()
+                .setPolicy(TenantPolicy.newBuilder().setTenantName("tenant"))
+                .setTenantId("tenant".hashCode())
+                .build();
         CommitRequest request = CommitRequest.newBuilder()
-                .setRecord(CommitRecords.createIngestRecord(tenant, SHARD.getTableId(), ScriptedCluster.createRequestId("edits", ++lastBatchNumber), 0))
+                .setRecord(CommitRecords.createIngestRecord(
+                        tenant, SHARD.getTableId(), ScriptedCluster.createRequestId("edits", ++lastBatchNumber), 0))
                 .setCatalogEdit(edit.setTableName("table"))
                 .build();
         script.simulator.waitForResult(script.owner.host.commitRecord(0, request, _ -> {}));

@@ -1,9 +1,5 @@
 package io.mergepool.storage;
 
-import io.mergepool.storage.visibility.VisibilityState;
-import io.mergepool.protocol.PartitionTombstone;
-import java.util.function.Function;
-import java.util.LinkedHashMap;
 import com.google.common.base.Preconditions;
 import com.google.common.collect.Lists;
 import io.mergepool.common.ErrorCode;
@@ -16,6 +12,7 @@ import io.mergepool.format.key.KeyCodec;
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.PartitionRange;
+import io.mergepool.protocol.PartitionTombstone;
 import io.mergepool.protocol.VisibilityCheckpoint;
 import io.mergepool.storage.cache.FileCache;
 import io.mergepool.storage.file.BaseFile;
@@ -29,26 +26,25 @@ import io.mergepool.storage.memtable.ClusteringPolicy;
 import io.mergepool.storage.memtable.Memtable;
 import io.mergepool.storage.scan.PageLoader;
 import io.mergepool.storage.visibility.ChangeLogEntry;
-import io.mergepool.storage.visibility.ChangeLogPosition;
-import io.mergepool.storage.visibility.HiddenRowLog;
 import io.mergepool.storage.visibility.RowReference;
 import io.mergepool.storage.visibility.Segment;
 import io.mergepool.storage.visibility.SequenceRanges;
 import io.mergepool.storage.visibility.SnapshotStart;
-import io.mergepool.storage.visibility.UnsearchedWrites;
 import io.mergepool.storage.visibility.VisibilityCheckpoints;
 import io.mergepool.storage.visibility.VisibilityRecovery;
-import io.mergepool.storage.visibility.VisibilityResolver;
+import io.mergepool.storage.visibility.VisibilityState;
 import io.mergepool.storage.visibility.VisibilityVerifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +80,11 @@ public final class ShardTable implements AutoCloseable {
         this.keyCodec = new KeyCodec(schema);
         this.cache = cache;
         VisibilityState visibility = VisibilityState.createState();
-        this.state = new ShardState(new FileSet(openBaseFiles(baseFiles, schema)), new Memtable(schema), visibility.resolver().getSnapshotStart(), visibility);
+        this.state = new ShardState(
+                new FileSet(openBaseFiles(baseFiles, schema)),
+                new Memtable(schema),
+                visibility.resolver().getSnapshotStart(),
+                visibility);
         this.history = new StateHistory(pins, state);
         pins.pinFiles(state.fileSet());
     }
@@ -135,8 +135,9 @@ public final class ShardTable implements AutoCloseable {
                 files,
                 checkpoint,
                 cache,
-                (table, _) -> table.adoptRows(rows.dropPartitions(range, DroppedPartitions.fromFiles(getSchema(), files))
-                        .retainRows(sequences))));
+                (table, _) ->
+                        table.adoptRows(rows.dropPartitions(range, DroppedPartitions.fromFiles(getSchema(), files))
+                                .retainRows(sequences))));
     }
 
     private void adoptRows(Memtable rows) {
@@ -271,8 +272,10 @@ public final class ShardTable implements AutoCloseable {
                 unsearchedSequences[unsearchedCount++] = firstSequence + rowIndex;
             }
         }
-        state.visibility().hiddenRowLog().appendLocations(
-                firstSequence, memoryRows.toClusteredLocations(hiddenLocations), current.fileSet().rowCount);
+        state.visibility()
+                .hiddenRowLog()
+                .appendLocations(
+                        firstSequence, memoryRows.toClusteredLocations(hiddenLocations), current.fileSet().rowCount);
         ChangeLogEntry change = new ChangeLogEntry(batch.keys, hiddenLocations, rowIndex -> firstSequence + rowIndex);
         SnapshotStart snapshotStart = state.visibility().resolver().publishChange(change, supersededRows);
         state.visibility().unsearchedWrites().addWrites(unsearchedSequences, unsearchedCount, memoryRows, olderRuns);
@@ -390,7 +393,10 @@ public final class ShardTable implements AutoCloseable {
             long minSequence = rows.sequences.getRangeCount() == 0 ? Long.MAX_VALUE : rows.sequences.getStart(0);
             publishEdit(
                     file -> Optional.of(DroppedPartitions.addTombstone(file, tombstone)),
-                    rows.dropPartitions(tombstone.getPartitions(), DroppedPartitions.addTombstone(rows.schema, rows.droppedPartitions, minSequence, tombstone)));
+                    rows.dropPartitions(
+                            tombstone.getPartitions(),
+                            DroppedPartitions.addTombstone(
+                                    rows.schema, rows.droppedPartitions, minSequence, tombstone)));
         }
     }
 
@@ -400,7 +406,8 @@ public final class ShardTable implements AutoCloseable {
         synchronized (updateLock) {
             SequenceRanges sequences = state.memoryRows().sequences;
             for (FileMetadata delta : SequenceRanges.sortDeltaFiles(files)) {
-                sequences = sequences.removeRanges(sequences.intersectRange(delta.getMinSequence(), delta.getMaxSequence() + 1));
+                sequences = sequences.removeRanges(
+                        sequences.intersectRange(delta.getMinSequence(), delta.getMaxSequence() + 1));
             }
             Memtable rows = state.memoryRows().createCopy(getSchema()).retainRows(sequences);
             replaceState(file -> names.contains(file.getName()) ? Optional.empty() : Optional.of(file), rows);
@@ -424,7 +431,9 @@ public final class ShardTable implements AutoCloseable {
         ShardState current = state;
         Map<BaseFile, BaseFile> originalsByCopy = new LinkedHashMap<>();
         for (BaseFile file : current.fileSet().files) {
-            editFile.apply(file.metadata).ifPresent(metadata -> originalsByCopy.put(file.createCopy(metadata, rows.schema, nextFileNumber.getAndIncrement()), file));
+            editFile.apply(file.metadata)
+                    .ifPresent(metadata -> originalsByCopy.put(
+                            file.createCopy(metadata, rows.schema, nextFileNumber.getAndIncrement()), file));
         }
         FileSet fileSet = new FileSet(List.copyOf(originalsByCopy.keySet()));
         VisibilityState visibility = current.visibility().copyState(fileSet, originalsByCopy, rows);
@@ -470,7 +479,10 @@ public final class ShardTable implements AutoCloseable {
                     return;
                 }
                 state = new ShardState(
-                        current.fileSet(), current.memoryRows().replaceRuns(job, run), current.snapshotStart(), current.visibility());
+                        current.fileSet(),
+                        current.memoryRows().replaceRuns(job, run),
+                        current.snapshotStart(),
+                        current.visibility());
                 history.replaceLatestState(state);
             }
         }

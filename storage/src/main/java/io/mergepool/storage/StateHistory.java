@@ -50,7 +50,8 @@ public final class StateHistory {
                     : new ShardState(
                             previousState.fileSet(),
                             appendedRows.removeRowsAfter(lastSequence),
-                            previousState.snapshotStart(), previousState.visibility());
+                            previousState.snapshotStart(),
+                            previousState.visibility());
         }
     }
 

@@ -1,12 +1,12 @@
 package io.mergepool.storage;
 
-import io.mergepool.format.key.DroppedPartitions;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.DeltaFile;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatchBuilder;
+import io.mergepool.format.key.DroppedPartitions;
 import io.mergepool.format.key.PartitionRanges;
 import io.mergepool.format.parquet.BaseFiles;
 import io.mergepool.format.vector.Values;
@@ -17,13 +17,11 @@ import io.mergepool.protocol.PartitionTombstone;
 import io.mergepool.protocol.ScalarValue;
 import io.mergepool.storage.cache.InMemoryFileCache;
 import io.mergepool.storage.visibility.PartitionVisibility;
-import io.mergepool.storage.visibility.SequenceRanges;
 import io.mergepool.storage.visibility.VisibilityCheckpoints;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -163,7 +161,10 @@ public final class ModelShard implements AutoCloseable {
         liveFiles.replaceAll(file -> DroppedPartitions.addTombstone(file, tombstone));
         List<FileMetadata> droppedFiles;
         try (ShardSnapshot snapshot = table.acquireSnapshot()) {
-            droppedFiles = liveFiles.stream().filter(file -> file.getKind() == FileKind.DELTA && PartitionVisibility.hasOnlyDroppedRows(snapshot, file)).toList();
+            droppedFiles = liveFiles.stream()
+                    .filter(file ->
+                            file.getKind() == FileKind.DELTA && PartitionVisibility.hasOnlyDroppedRows(snapshot, file))
+                    .toList();
         }
         liveFiles.forEach(file -> fileContents.compute(
                 file.getName(),

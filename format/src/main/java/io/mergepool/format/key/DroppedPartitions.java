@@ -1,7 +1,5 @@
 package io.mergepool.format.key;
 
-import io.mergepool.protocol.PartitionRange;
-import java.util.ArrayList;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableRangeMap;
 import com.google.common.collect.Lists;
@@ -14,8 +12,10 @@ import io.mergepool.format.TableSchema;
 import io.mergepool.format.key.PartitionRanges.Overlap;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.protocol.FileMetadata;
+import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.PartitionTombstone;
 import io.mergepool.protocol.ScalarValue;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -72,7 +72,8 @@ public final class DroppedPartitions {
     }
 
     /** Returns {@code tombstone} together with those of {@code earlier} that cover a row from {@code minSequence} on. */
-    public static DroppedPartitions addTombstone(TableSchema schema, @Nullable DroppedPartitions earlier, long minSequence, PartitionTombstone tombstone) {
+    public static DroppedPartitions addTombstone(
+            TableSchema schema, @Nullable DroppedPartitions earlier, long minSequence, PartitionTombstone tombstone) {
         List<PartitionTombstone> tombstones = new ArrayList<>(earlier == null ? List.of() : earlier.tombstones);
         tombstones.removeIf(other -> other.getMaxSequence() < minSequence);
         tombstones.add(tombstone);
@@ -83,12 +84,18 @@ public final class DroppedPartitions {
     public static FileMetadata addTombstone(FileMetadata file, PartitionTombstone tombstone) {
         List<PartitionTombstone> tombstones = new ArrayList<>(file.getDroppedPartitionsList());
         if (file.getMinSequence() > tombstone.getMaxSequence()
-                || tombstones.stream().anyMatch(earlier -> earlier.getMaxSequence() >= file.getMaxSequence()
-                        && PartitionRanges.containsRange(earlier.getPartitions(), tombstone.getPartitions()))) {
+                || tombstones.stream()
+                        .anyMatch(earlier -> earlier.getMaxSequence() >= file.getMaxSequence()
+                                && PartitionRanges.containsRange(earlier.getPartitions(), tombstone.getPartitions()))) {
             return file;
         }
-        tombstones.removeIf(earlier -> PartitionRanges.containsRange(tombstone.getPartitions(), earlier.getPartitions()));
-        return file.toBuilder().clearDroppedPartitions().addAllDroppedPartitions(tombstones).addDroppedPartitions(tombstone).build();
+        tombstones.removeIf(
+                earlier -> PartitionRanges.containsRange(tombstone.getPartitions(), earlier.getPartitions()));
+        return file.toBuilder()
+                .clearDroppedPartitions()
+                .addAllDroppedPartitions(tombstones)
+                .addDroppedPartitions(tombstone)
+                .build();
     }
 
     /** Returns whether {@code tombstone} deletes every row up to its sequence, also of a table without partitions. */

@@ -45,7 +45,8 @@ public final class BaseFileReader {
         this(source, layout, new FileIndex(source, layout), shouldCacheDictionaries);
     }
 
-    private BaseFileReader(RandomAccessSource source, BaseFileLayout layout, FileIndex index, boolean shouldCacheDictionaries) {
+    private BaseFileReader(
+            RandomAccessSource source, BaseFileLayout layout, FileIndex index, boolean shouldCacheDictionaries) {
         this.source = source;
         this.layout = layout;
         this.index = index;

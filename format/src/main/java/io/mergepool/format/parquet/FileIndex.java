@@ -1,7 +1,5 @@
 package io.mergepool.format.parquet;
 
-import java.util.Collections;
-import java.util.ArrayList;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.RandomAccessSource;
@@ -13,7 +11,9 @@ import io.mergepool.format.parquet.BaseFileWriter.PageRows;
 import io.mergepool.format.parquet.BaseFileWriter.RowGroup;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnBuilder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 
 /**

@@ -123,7 +123,10 @@ public final class MergePlanner {
 
     private void planMerges(boolean includesRuns) {
         lastPlanningNanos = context.loop.getNanoTime();
-        if (!shard.isServing() || (shard.getApplier().hasUnflushedEdits() && SafetyRule.NO_MERGE_BEFORE_TABLE_EDIT_IS_FLUSHED.isEnforced()) || lastPlanningNanos - resumeNanos < 0) {
+        if (!shard.isServing()
+                || (shard.getApplier().hasUnflushedEdits()
+                        && SafetyRule.NO_MERGE_BEFORE_TABLE_EDIT_IS_FLUSHED.isEnforced())
+                || lastPlanningNanos - resumeNanos < 0) {
             return;
         }
         if (shard.getManifest().getFlushedSequence() < deltaTargetSequence) {

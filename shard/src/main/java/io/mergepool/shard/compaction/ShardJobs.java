@@ -440,7 +440,9 @@ public final class ShardJobs {
                 shard.getCollector().requestSweep();
             }
         }
-        return SafetyRule.QUEUED_INSTALL_PRECEDES_TABLE_EDIT.isEnforced() ? () -> commits.forEach(Runnable::run) : () -> {};
+        return SafetyRule.QUEUED_INSTALL_PRECEDES_TABLE_EDIT.isEnforced()
+                ? () -> commits.forEach(Runnable::run)
+                : () -> {};
     }
 
     String describeJob(MergeJob job) {

@@ -16,4 +16,5 @@ public record Commit(
         long rowCount,
         long expandedBytes,
         List<ProducerState> producers,
-        long expiredSequence, TableEdits edits) {}
+        long expiredSequence,
+        TableEdits edits) {}

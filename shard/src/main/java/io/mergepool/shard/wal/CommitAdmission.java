@@ -1,6 +1,5 @@
 package io.mergepool.shard.wal;
 
-import io.mergepool.protocol.CatalogEdit;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -9,6 +8,7 @@ import io.mergepool.common.ErrorReason;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.BulkStep;
+import io.mergepool.protocol.CatalogEdit;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRefusal;
 import io.mergepool.protocol.DemandAnswer;

@@ -10,8 +10,12 @@ import java.util.OptionalLong;
 public record TableEdits(List<SchemaMessage> schemas, List<PartitionTombstone> tombstones) {
     public static TableEdits collectEdits(List<Commit> commits) {
         return new TableEdits(
-                commits.stream().flatMap(commit -> commit.edits().schemas.stream()).toList(),
-                commits.stream().flatMap(commit -> commit.edits().tombstones.stream()).toList());
+                commits.stream()
+                        .flatMap(commit -> commit.edits().schemas.stream())
+                        .toList(),
+                commits.stream()
+                        .flatMap(commit -> commit.edits().tombstones.stream())
+                        .toList());
     }
 
     public int getCount() {
@@ -20,6 +24,9 @@ public record TableEdits(List<SchemaMessage> schemas, List<PartitionTombstone> t
 
     /** Returns the sequence up to which every row is deleted. */
     public OptionalLong findTruncatedSequence() {
-        return tombstones.stream().filter(DroppedPartitions::isTruncation).mapToLong(PartitionTombstone::getMaxSequence).max();
+        return tombstones.stream()
+                .filter(DroppedPartitions::isTruncation)
+                .mapToLong(PartitionTombstone::getMaxSequence)
+                .max();
     }
 }

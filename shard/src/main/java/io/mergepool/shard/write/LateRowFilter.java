@@ -1,6 +1,5 @@
 package io.mergepool.shard.write;
 
-import io.mergepool.protocol.PartitionTombstone;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
@@ -8,6 +7,7 @@ import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.Manifest;
+import io.mergepool.protocol.PartitionTombstone;
 import io.mergepool.protocol.StatementSnapshot;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.compaction.KeyRanges;
@@ -91,7 +91,8 @@ final class LateRowFilter {
             files = manifest.getFilesList();
             fileSchema = TableSchema.fromMessage(manifest.getSchema());
             blocks = List.copyOf(unflushedBlocks);
-            filter.setUnflushedTombstones(unflushedDrops.stream().map(Drop::tombstone).toList());
+            filter.setUnflushedTombstones(
+                    unflushedDrops.stream().map(Drop::tombstone).toList());
         }
         FileCache cache = context.environment.fileCache();
         for (Blocks group : blocks) {

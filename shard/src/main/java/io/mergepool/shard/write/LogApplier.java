@@ -1,11 +1,11 @@
 package io.mergepool.shard.write;
 
-import io.mergepool.protocol.FileMetadata;
-import io.mergepool.format.TableSchema;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.ImmutableLongArray;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
+import io.mergepool.format.TableSchema;
+import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.LogEntry;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.ledger.RequestOutcome;
@@ -200,7 +200,8 @@ public final class LogApplier implements ShardLog.Subscriber {
         shard.getBacklog().addUnflushedRows(rowCount, expandedBytes);
         lastWriteNanos = position.arrivalNanos();
         addDelivery(delivery);
-        delivery.tableEditCount = (int) batches.stream().filter(ShardLog::isTableEdit).count();
+        delivery.tableEditCount =
+                (int) batches.stream().filter(ShardLog::isTableEdit).count();
         if (delivery.tableEditCount > 0) {
             unflushedEditCount += delivery.tableEditCount;
             delivery.commitInstalls = shard.getJobs().fenceJobsForTableEdit();

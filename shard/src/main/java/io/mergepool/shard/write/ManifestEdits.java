@@ -31,7 +31,9 @@ final class ManifestEdits {
 
     ManifestEdits(TableEdits edits) {
         this.edits = edits;
-        edits.tombstones().stream().filter(tombstone -> !DroppedPartitions.isTruncation(tombstone)).forEach(tombstone -> overlapsByTombstone.put(tombstone, Map.of()));
+        edits.tombstones().stream()
+                .filter(tombstone -> !DroppedPartitions.isTruncation(tombstone))
+                .forEach(tombstone -> overlapsByTombstone.put(tombstone, Map.of()));
     }
 
     boolean hasPartitionTombstones() {
@@ -41,11 +43,13 @@ final class ManifestEdits {
     /** Finds the files that need no tombstone or have only dropped rows. Without this call, merges remove those. Blocks. */
     void computeOverlaps(ShardSnapshot snapshot, List<FileMetadata> files) {
         for (FileMetadata file : files) {
-            if (file.getKind() == FileKind.DELTA && PartitionVisibility.hasOnlyDroppedRows(snapshot, addTombstones(file))) {
+            if (file.getKind() == FileKind.DELTA
+                    && PartitionVisibility.hasOnlyDroppedRows(snapshot, addTombstones(file))) {
                 droppedDeltaNames.add(file.getName());
             }
         }
-        overlapsByTombstone.replaceAll((tombstone, _) -> PartitionVisibility.computeFileOverlaps(snapshot, tombstone.getPartitions()));
+        overlapsByTombstone.replaceAll(
+                (tombstone, _) -> PartitionVisibility.computeFileOverlaps(snapshot, tombstone.getPartitions()));
     }
 
     /** @param manifest has the flush's delta file, which holds no truncated row */
@@ -74,7 +78,8 @@ final class ManifestEdits {
 
     private boolean hasOnlyDroppedRows(FileMetadata file) {
         return droppedDeltaNames.contains(file.getName())
-                || overlapsByTombstone.values().stream().anyMatch(overlaps -> overlaps.get(file.getName()) == Overlap.ALL);
+                || overlapsByTombstone.values().stream()
+                        .anyMatch(overlaps -> overlaps.get(file.getName()) == Overlap.ALL);
     }
 
     private FileMetadata addTombstones(FileMetadata file) {

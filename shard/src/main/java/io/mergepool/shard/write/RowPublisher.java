@@ -1,16 +1,12 @@
 package io.mergepool.shard.write;
 
-import io.mergepool.shard.wal.ShardLog;
-import io.mergepool.shard.wal.TableEdits;
-import io.mergepool.protocol.PartitionTombstone;
-import java.util.function.Consumer;
-import io.mergepool.format.TableSchema;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.google.common.primitives.ImmutableLongArray;
 import io.mergepool.common.SafetyRule;
+import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.EncodedBatch;
 import io.mergepool.format.batch.RowBatch;
@@ -18,6 +14,7 @@ import io.mergepool.format.batch.RowBatches;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.LogEntry;
+import io.mergepool.protocol.PartitionTombstone;
 import io.mergepool.protocol.ProducerState;
 import io.mergepool.protocol.StatementSnapshot;
 import io.mergepool.shard.HostContext;
@@ -25,6 +22,8 @@ import io.mergepool.shard.StoredFileErrors;
 import io.mergepool.shard.ownership.OwnedShard;
 import io.mergepool.shard.wal.Commit;
 import io.mergepool.shard.wal.LogPosition;
+import io.mergepool.shard.wal.ShardLog;
+import io.mergepool.shard.wal.TableEdits;
 import io.mergepool.storage.PreparedBatch;
 import io.mergepool.storage.ShardTable;
 import io.mergepool.storage.visibility.VersionFilter;
@@ -33,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -186,7 +186,12 @@ final class RowPublisher {
     }
 
     /** Adds the blocks to flush to {@code blocks}, and the accepted row count of each entry with rows to {@code acceptedCounts}. */
-    private void applyEntries(LogPosition position, List<LogEntry> entries, List<byte[]> blocks, Deque<Integer> acceptedCounts, TableEdits edits) {
+    private void applyEntries(
+            LogPosition position,
+            List<LogEntry> entries,
+            List<byte[]> blocks,
+            Deque<Integer> acceptedCounts,
+            TableEdits edits) {
         List<byte[]> batches = new ArrayList<>();
         for (LogEntry entry : entries) {
             if (ShardLog.isTableEdit(entry)) {
@@ -218,7 +223,10 @@ final class RowPublisher {
             }
             return;
         }
-        PartitionTombstone tombstone = PartitionTombstone.newBuilder().setPartitions(entry.getPartitions()).setMaxSequence(committedSequence).build();
+        PartitionTombstone tombstone = PartitionTombstone.newBuilder()
+                .setPartitions(entry.getPartitions())
+                .setMaxSequence(committedSequence)
+                .build();
         edits.tombstones().add(tombstone);
         filter.addTombstone(tombstone, slot);
         editTable(table -> table.dropPartitions(tombstone));

@@ -1,13 +1,10 @@
 package io.mergepool.shard.write;
 
-import io.mergepool.format.batch.EncodedBatch;
-import io.mergepool.shard.wal.TableEdits;
-import io.mergepool.storage.ShardSnapshot;
-import java.util.stream.Stream;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.DeltaFile;
+import io.mergepool.format.batch.EncodedBatch;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.LedgerState;
 import io.mergepool.protocol.Manifest;
@@ -22,6 +19,8 @@ import io.mergepool.shard.ownership.OwnedShard;
 import io.mergepool.shard.ownership.StoredManifest;
 import io.mergepool.shard.wal.Commit;
 import io.mergepool.shard.wal.LogPosition;
+import io.mergepool.shard.wal.TableEdits;
+import io.mergepool.storage.ShardSnapshot;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -282,7 +282,8 @@ public final class ShardFlusher {
         return manifest.toBuilder()
                 .clearFiles()
                 .addAllFiles(otherFiles)
-                .setFlushedSequence(Math.max(getTruncatedSequence(), manifest.getFlushedSequence() - KeyRanges.sumRows(replacedFiles)))
+                .setFlushedSequence(Math.max(
+                        getTruncatedSequence(), manifest.getFlushedSequence() - KeyRanges.sumRows(replacedFiles)))
                 .build();
     }
 
@@ -299,7 +300,8 @@ public final class ShardFlusher {
             swapManifest(file, ledger, edits);
             return;
         }
-        List<FileMetadata> files = Stream.concat(shard.getManifest().getFilesList().stream(), Stream.ofNullable(file)).toList();
+        List<FileMetadata> files = Stream.concat(shard.getManifest().getFilesList().stream(), Stream.ofNullable(file))
+                .toList();
         context.handleResult(
                 context.computeInBackground(() -> {
                     try (ShardSnapshot snapshot = shard.getTable().acquireSnapshot()) {
@@ -309,7 +311,10 @@ public final class ShardFlusher {
                 }),
                 _ -> swapManifest(file, ledger, edits),
                 error -> {
-                    LOGGER.warn("Cannot find the dropped files of {}", StoredManifest.describeShard(shard.getManifest()), error);
+                    LOGGER.warn(
+                            "Cannot find the dropped files of {}",
+                            StoredManifest.describeShard(shard.getManifest()),
+                            error);
                     swapManifest(file, ledger, edits);
                 });
     }
@@ -318,8 +323,10 @@ public final class ShardFlusher {
         if (isCancelled) {
             return;
         }
-        UnaryOperator<Manifest> addFile =
-                manifest -> edits.applyEdits(file == null ? removeReplacedFiles(manifest) : StoredManifest.addDeltaFile(removeReplacedFiles(manifest), file));
+        UnaryOperator<Manifest> addFile = manifest -> edits.applyEdits(
+                file == null
+                        ? removeReplacedFiles(manifest)
+                        : StoredManifest.addDeltaFile(removeReplacedFiles(manifest), file));
         shard.getManifestWriter()
                 .editManifest(
                         manifest -> StoredManifest.setNextSlot(

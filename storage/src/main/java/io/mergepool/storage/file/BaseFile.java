@@ -99,7 +99,8 @@ public final class BaseFile extends Segment {
     /** Like {@link #open}, for the same object with other partition tombstones or added columns. Reads nothing. */
     public BaseFile createCopy(FileMetadata newMetadata, TableSchema newSchema, int fileNumber) {
         CachedFile newSource = cache.openFile(newMetadata);
-        return new BaseFile(newMetadata, newSource, reader.createCopy(newSource, newSchema), fileNumber, newSchema, cache);
+        return new BaseFile(
+                newMetadata, newSource, reader.createCopy(newSource, newSchema), fileNumber, newSchema, cache);
     }
 
     /** Replaces the bitmap of a copy that has not been read yet. */

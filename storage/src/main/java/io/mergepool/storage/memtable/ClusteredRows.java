@@ -77,7 +77,9 @@ public final class ClusteredRows extends Segment {
         this.columnPages = Arrays.copyOf(original.columnPages, schema.columns().size());
         for (int index = original.columnPages.length; index < columnPages.length; index++) {
             columnPages[index] = new ColumnPage[columnPages[0].length];
-            Arrays.fill(columnPages[index], MemoryColumn.getNullPage(schema.columns().get(index).type().isBytes()));
+            Arrays.fill(
+                    columnPages[index],
+                    MemoryColumn.getNullPage(schema.columns().get(index).type().isBytes()));
         }
         this.rowCount = original.rowCount;
         this.memoryBytes = original.memoryBytes;

@@ -1,6 +1,5 @@
 package io.mergepool.storage.memtable;
 
-import io.mergepool.storage.scan.ScanBuffers;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.encoding.BytesDictionary;
@@ -10,6 +9,7 @@ import io.mergepool.format.vector.LongVector;
 import io.mergepool.storage.column.ColumnPage;
 import io.mergepool.storage.column.PackedColumn;
 import io.mergepool.storage.column.VectorColumn;
+import io.mergepool.storage.scan.ScanBuffers;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -106,7 +106,8 @@ final class MemoryColumn {
     /** Returns a new column with as many rows as this one, all NULL. */
     MemoryColumn createNullColumn(boolean hasBytes) {
         MemoryColumn column = new MemoryColumn(hasBytes, rowCount, null);
-        column.appendRows(getNullPage(hasBytes).gatherRows(new int[rowCount], rowCount, new ScanBuffers()), 0, 0, rowCount);
+        column.appendRows(
+                getNullPage(hasBytes).gatherRows(new int[rowCount], rowCount, new ScanBuffers()), 0, 0, rowCount);
         return column;
     }
 

@@ -114,7 +114,8 @@ public final class Memtable {
                 previous.clusteredRuns,
                 runs,
                 unsortedSequence,
-                previous.droppedPartitions, previous.schema);
+                previous.droppedPartitions,
+                previous.schema);
     }
 
     private Memtable(
@@ -125,7 +126,8 @@ public final class Memtable {
             List<ClusteredRun> clusteredRuns,
             List<MemoryRun> runs,
             long unsortedSequence,
-            @Nullable DroppedPartitions droppedPartitions, TableSchema schema) {
+            @Nullable DroppedPartitions droppedPartitions,
+            TableSchema schema) {
         this.droppedPartitions = droppedPartitions;
         boolean isEmpty = sequences.getRangeCount() == 0;
         this.schema = schema;
@@ -310,7 +312,8 @@ public final class Memtable {
                 retainClusteredRuns(clusteredRuns, remainingSequences),
                 retainRuns(remainingSequences),
                 unsortedSequence,
-                droppedPartitions, schema);
+                droppedPartitions,
+                schema);
         listChunks(remainingSequences)
                 .forEach(chunk -> retained.chunks[retained.getChunkIndex(chunk.firstLocation)] = chunk.retainRows(
                         schema,
@@ -347,7 +350,8 @@ public final class Memtable {
                 retainClusteredRuns(newClusteredRuns, sequences),
                 retainRuns(sequences.intersectRange(job.endSequence, Long.MAX_VALUE)),
                 unsortedSequence,
-                droppedPartitions, schema);
+                droppedPartitions,
+                schema);
     }
 
     /**
@@ -380,7 +384,8 @@ public final class Memtable {
         listChunks()
                 .forEach(chunk -> copiedChunks[getChunkIndex(chunk.firstLocation)] =
                         new MemoryChunk(chunk, types, rows -> Objects.requireNonNull(copies.get(rows))));
-        return new Memtable(this, sequences, removalCount, copiedChunks, copiedRuns, runs, unsortedSequence, dropped, newSchema);
+        return new Memtable(
+                this, sequences, removalCount, copiedChunks, copiedRuns, runs, unsortedSequence, dropped, newSchema);
     }
 
     /** Returns the ascending sequences of the visible rows and tombstones, which hide the older rows of their keys. */

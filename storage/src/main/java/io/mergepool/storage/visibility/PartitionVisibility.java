@@ -110,7 +110,8 @@ public final class PartitionVisibility {
 
     /** Returns whether the tombstones of {@code delta} cover all its rows. Starts at the newest row, because the oldest partitions are usually dropped first. */
     public static boolean hasOnlyDroppedRows(ShardSnapshot snapshot, FileMetadata delta) {
-        if (delta.getDroppedPartitionsCount() == 0 || !snapshot.memoryRows.sequences.containsRange(delta.getMinSequence(), delta.getMaxSequence() + 1)) {
+        if (delta.getDroppedPartitionsCount() == 0
+                || !snapshot.memoryRows.sequences.containsRange(delta.getMinSequence(), delta.getMaxSequence() + 1)) {
             return false;
         }
         DroppedPartitions dropped =

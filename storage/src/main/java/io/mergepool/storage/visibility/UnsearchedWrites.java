@@ -74,7 +74,9 @@ public final class UnsearchedWrites {
         synchronized (searchLock) {
             task.run();
             synchronized (this) {
-                return Arrays.stream(sequences, startIndex, startIndex + count).filter(ranges::containsSequence).toArray();
+                return Arrays.stream(sequences, startIndex, startIndex + count)
+                        .filter(ranges::containsSequence)
+                        .toArray();
             }
         }
     }

@@ -1,7 +1,5 @@
 package io.mergepool.storage.visibility;
 
-import io.mergepool.format.key.PartitionRanges;
-import io.mergepool.protocol.PartitionTombstone;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -11,8 +9,10 @@ import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.key.DroppedPartitions;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.key.Keys;
+import io.mergepool.format.key.PartitionRanges;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.LongVector;
+import io.mergepool.protocol.PartitionTombstone;
 import io.mergepool.protocol.StatementSnapshot;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.file.BaseFile;
@@ -126,7 +126,13 @@ public final class VersionFilter {
         for (PartitionTombstone tombstone : unflushedTombstones) {
             if (sequence <= tombstone.getMaxSequence()
                     && (DroppedPartitions.isTruncation(tombstone)
-                            || new PartitionRanges(schema).containsRow(tombstone.getPartitions(), rows.columns().get(schema.partitionColumnIndex().orElseThrow()), rowIndex))) {
+                            || new PartitionRanges(schema)
+                                    .containsRow(
+                                            tombstone.getPartitions(),
+                                            rows.columns()
+                                                    .get(schema.partitionColumnIndex()
+                                                            .orElseThrow()),
+                                            rowIndex))) {
                 return true;
             }
         }
@@ -204,7 +210,8 @@ public final class VersionFilter {
         sequences[rowIndex] = sequence;
         versions[rowIndex] = version;
         tombstones[rowIndex] = isTombstone;
-        hasVersion[rowIndex] = !isDropped && !hasUnflushedTombstone(rowIndex, sequence)
+        hasVersion[rowIndex] = !isDropped
+                && !hasUnflushedTombstone(rowIndex, sequence)
                 && !(isTombstone
                         && sequence <= expiredSequence
                         && SafetyRule.EXPIRED_TOMBSTONE_REJECTS_NO_ROW.isEnforced());

@@ -1,6 +1,5 @@
 package io.mergepool.storage.visibility;
 
-import org.jspecify.annotations.Nullable;
 import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.vector.BytesVector;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the rows that were dead when a shard was opened, and that its stored bitmaps do not show as dead: tombstones,

@@ -1,8 +1,5 @@
 package io.mergepool.storage.visibility;
 
-import io.mergepool.storage.file.FileSet;
-import java.util.HashMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.mergepool.common.ErrorCode;
@@ -11,6 +8,7 @@ import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnBuilder;
 import io.mergepool.storage.cache.ConcurrencyLimit;
 import io.mergepool.storage.file.BaseFile;
+import io.mergepool.storage.file.FileSet;
 import io.mergepool.storage.index.KeyIndexCursor;
 import io.mergepool.storage.index.KeyResolver.SkippedSearch;
 import io.mergepool.storage.memtable.Memtable;
@@ -19,7 +17,9 @@ import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -91,12 +91,14 @@ public final class VisibilityResolver {
     }
 
     /** See {@link VisibilityState#copyState}. No other thread has {@code target} yet. */
-    synchronized void copyBitmaps(VisibilityResolver target, FileSet fileSet, Map<BaseFile, BaseFile> originalsByCopy, Memtable rows) {
+    synchronized void copyBitmaps(
+            VisibilityResolver target, FileSet fileSet, Map<BaseFile, BaseFile> originalsByCopy, Memtable rows) {
         Map<BaseFile, Long> coveredSequences = new HashMap<>();
         for (BaseFile file : fileSet.files) {
             BaseFile original = requireNonNull(originalsByCopy.get(file));
             file.copyVisibleBits(original);
-            boolean hasNewTombstone = !file.metadata.getDroppedPartitionsList().equals(original.metadata.getDroppedPartitionsList());
+            boolean hasNewTombstone =
+                    !file.metadata.getDroppedPartitionsList().equals(original.metadata.getDroppedPartitionsList());
             boolean wasRecovered = true;
             for (int pageIndex = 0; pageIndex < file.reader.getPageCount(); pageIndex++) {
                 UnresolvedPages.Page page = original.unresolvedPages.findPage(pageIndex);
@@ -108,7 +110,9 @@ public final class VisibilityResolver {
                     target.getOrAddPage(file, pageIndex).needsRecovery = true;
                 }
             }
-            Long coveredSequence = wasRecovered ? Long.valueOf(Long.MAX_VALUE) : requireNonNull(recovery).findCoveredSequence(original);
+            Long coveredSequence = wasRecovered
+                    ? Long.valueOf(Long.MAX_VALUE)
+                    : requireNonNull(recovery).findCoveredSequence(original);
             if (coveredSequence != null) {
                 coveredSequences.put(file, coveredSequence);
             }

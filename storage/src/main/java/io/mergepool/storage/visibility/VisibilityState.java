@@ -6,7 +6,8 @@ import io.mergepool.storage.memtable.Memtable;
 import java.util.Map;
 
 /** Maintains one set of a shard's bitmaps. A table edit copies the bitmaps, so earlier snapshots keep the earlier instance. */
-public record VisibilityState(VisibilityResolver resolver, UnsearchedWrites unsearchedWrites, HiddenRowLog hiddenRowLog) {
+public record VisibilityState(
+        VisibilityResolver resolver, UnsearchedWrites unsearchedWrites, HiddenRowLog hiddenRowLog) {
     public static VisibilityState createState() {
         return createState(new ChangeLogPosition());
     }
@@ -26,7 +27,8 @@ public record VisibilityState(VisibilityResolver resolver, UnsearchedWrites unse
         position.byteOffset = resolver.getSnapshotStart().position.byteOffset;
         VisibilityState copy = createState(position);
         copy.hiddenRowLog.markIncomplete(Math.max(rows.lastSequence, fileSet.maxSequence) + 1);
-        long[] sequences = unsearchedWrites.listSequences(rows.sequences, () -> resolver.copyBitmaps(copy.resolver, fileSet, originalsByCopy, rows));
+        long[] sequences = unsearchedWrites.listSequences(
+                rows.sequences, () -> resolver.copyBitmaps(copy.resolver, fileSet, originalsByCopy, rows));
         copy.unsearchedWrites.addWrites(sequences, sequences.length, rows, fileSet.runs);
         return copy;
     }
