@@ -1,6 +1,5 @@
 package io.mergepool.shard.bulk;
 
-import com.google.common.collect.Iterables;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
@@ -69,7 +68,7 @@ public final class BulkApplier implements ShardLog.Subscriber {
     }
 
     private void applyStep(Delivery delivery) {
-        BulkStep step = Iterables.getOnlyElement(delivery.entries).getBulk();
+        BulkStep step = delivery.entries.getFirst().getBulk();
         if (step.hasBegin()) {
             shard.getBulkSorter().cancelSort();
             editManifest(
