@@ -44,7 +44,7 @@ public final class ReadTracker {
         if (scan.request().getKeysCount() <= MAX_KEY_COUNT) {
             scan.request()
                     .getKeysList()
-                    .forEach(key -> read.addKeyHashes(Keys.computeHash(key.toByteArray(), 0, key.size())));
+                    .forEach(key -> read.addKeyHashes(Keys.computeFingerprint(key.toByteArray(), 0, key.size())));
         }
         tableReads.add(read.build());
     }

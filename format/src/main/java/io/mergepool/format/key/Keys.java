@@ -7,8 +7,10 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** Comparison and hashing of normalized keys that are slices of larger arrays. */
 public final class Keys {
-    /** Random, so that no input can be built to collide. No result depends on it. */
+    /** Random, so that no input can be built to collide. A hash must not leave its process: use a fingerprint. */
     private static final long SEED = ThreadLocalRandom.current().nextLong();
+
+    private static final long FINGERPRINT_SEED = 0x2545F4914F6CDD1DL;
 
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
@@ -51,7 +53,16 @@ public final class Keys {
     }
 
     public static long computeHash(byte[] data, int start, int end) {
-        long hash = SEED;
+        return computeSeededHash(SEED, data, start, end);
+    }
+
+    /** Returns a hash that is equal in every process and release. Input can be built to collide, so it must not index a table. */
+    public static long computeFingerprint(byte[] data, int start, int end) {
+        return computeSeededHash(FINGERPRINT_SEED, data, start, end);
+    }
+
+    private static long computeSeededHash(long seed, byte[] data, int start, int end) {
+        long hash = seed;
         for (int position = start; position < end; position += Long.BYTES) {
             hash = mixBits(hash ^ Bytes.getPaddedLong(data, position, end - position));
         }

@@ -12,6 +12,7 @@ import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.EncodedBatch;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.key.Keys;
+import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.protocol.CommitRefusal;
 import io.mergepool.protocol.ShardBatch;
@@ -46,13 +47,14 @@ public final class CommitMessages {
     private static ShardBatch addKeyHashes(ShardBatch batch, byte[] encodedRows, TableSchema schema, KeyCodec codec) {
         EncodedBatch rows = new EncodedBatch(encodedRows, 0, encodedRows.length);
         List<ColumnVector> keyColumns = List.copyOf(Lists.transform(schema.keyColumnIndexes(), rows::decodeVector));
-        long[] hashes = Keys.computeHashes(codec.encodeKeyColumns(keyColumns, rows.getRowCount()), rows.getRowCount());
-        ByteBuffer output = ByteBuffer.allocate(Long.BYTES * hashes.length).order(ByteOrder.LITTLE_ENDIAN);
+        BytesVector keys = codec.encodeKeyColumns(keyColumns, rows.getRowCount());
+        ByteBuffer output = ByteBuffer.allocate(Long.BYTES * rows.getRowCount()).order(ByteOrder.LITTLE_ENDIAN);
         int tombstoneIndex = 0;
         int upsertIndex = batch.getTombstoneCount();
-        for (int rowIndex = 0; rowIndex < hashes.length; rowIndex++) {
+        for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
             output.putLong(
-                    Long.BYTES * (rows.isTombstone(rowIndex) ? tombstoneIndex++ : upsertIndex++), hashes[rowIndex]);
+                    Long.BYTES * (rows.isTombstone(rowIndex) ? tombstoneIndex++ : upsertIndex++),
+                    Keys.computeFingerprint(keys.data(), keys.getStart(rowIndex), keys.getEnd(rowIndex)));
         }
         return batch.toBuilder()
                 .setKeyHashes(UnsafeByteOperations.unsafeWrap(output.array()))

@@ -1,6 +1,7 @@
 package io.mergepool.shard.wal;
 
 import com.google.common.math.IntMath;
+import io.mergepool.format.key.Keys;
 import org.jspecify.annotations.Nullable;
 
 /** Compares one {@link TableKeys} with others, through a hash table that it builds on first use. For one thread. */
@@ -51,7 +52,7 @@ final class KeyMatcher {
     /** Returns the index of {@code hash}, or of the empty element that it would take. */
     private static int findIndex(long[] table, long hash) {
         int mask = table.length - 1;
-        int index = (int) (hash >>> Integer.SIZE) & mask;
+        int index = (int) (Keys.computeHash(hash | 1) >>> Integer.SIZE) & mask;
         while (table[index] != 0 && table[index] != (hash | 1)) {
             index = (index + 1) & mask;
         }
