@@ -36,10 +36,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Catalog edits that owners apply from the log: added columns, truncations and partition drops. */
 class TableEditTest {
     private static final int ALL_DAYS = -1;
+    /** A node computes its status at each tick. */
+    private static final Duration STATUS_DELAY = Duration.ofMillis(300);
 
     private ScriptedCluster script;
     private TestTable table;
     private long lastBatchNumber;
+    private int heldWriteCount;
 
     private void startCluster(TestTable initialTable, int shardCount) {
         table = initialTable;
@@ -91,14 +94,14 @@ class TableEditTest {
         startCluster();
         script.upsertRows(1, 1, 2, 17, 18);
         ScriptedCluster.Attempt attempt = script.beginDeltaMerge().uploadOutputs();
-        script.injectManifestFault(SimulatedBucket.Fault.HOLD);
+        holdManifestWrites();
         assertThat(attempt.reportResult().getIsAccepted()).isTrue();
-        script.simulator.advanceTime(Duration.ofMillis(500));
+        script.waitUntil(() -> heldWriteCount > 0);
 
         dropDay(day);
         script.upsertRows(2, 2);
         assertThat(script.queryRows()).isEqualTo(script.expectedRows);
-        script.cluster.bucket.releaseHeldRequests();
+        releaseManifestWrites();
         attempt.waitForInstall();
 
         script.verifyRows();
@@ -109,13 +112,13 @@ class TableEditTest {
         startCluster();
         script.upsertRows(1, 1, 17);
         script.requestCompaction(false);
-        script.injectManifestFault(SimulatedBucket.Fault.HOLD);
+        holdManifestWrites();
 
         dropDay(0);
         script.simulator.advanceTime(Duration.ofSeconds(3));
 
         assertThat(script.owner.getStatus().getJobsList()).isEmpty();
-        script.cluster.bucket.releaseHeldRequests();
+        releaseManifestWrites();
         script.verifyRows();
     }
 
@@ -232,6 +235,25 @@ class TableEditTest {
         script.verifyRows();
     }
 
+    /** Holds the repeats of a write too. */
+    private void holdManifestWrites() {
+        heldWriteCount = 0;
+        script.cluster.bucket.setFaultScript(request -> {
+            if (request.operation() != SimulatedBucket.Operation.PUT
+                    || !request.key().endsWith("/manifest")) {
+                return SimulatedBucket.Fault.NONE;
+            }
+            heldWriteCount++;
+            return SimulatedBucket.Fault.HOLD;
+        });
+    }
+
+    private void releaseManifestWrites() {
+        script.cluster.bucket.setFaultScript(_ -> SimulatedBucket.Fault.NONE);
+        script.simulator.advanceTime(Duration.ofMillis(20));
+        script.cluster.bucket.releaseHeldRequests();
+    }
+
     private void verifyTable() {
         script.simulator.waitForResult(script.owner.host.awaitAcknowledgedWrites(List.of(SHARD)));
         assertThat(script.queryRows()).isEqualTo(script.expectedRows);
@@ -242,6 +264,7 @@ class TableEditTest {
 
     private void reportQueuedJob() {
         script.simulator.waitForResult(script.owner.host.awaitAcknowledgedWrites(List.of(SHARD)));
+        script.simulator.advanceTime(STATUS_DELAY);
         script.owner.getStatus().getJobsList().stream()
                 .filter(job -> job.getState() == JobStatus.State.QUEUED)
                 .findFirst()
