@@ -34,6 +34,10 @@ feed that keeps deleting the keys of a long INSERT waits for one whole evaluatio
 
 ## What failed
 
+- The first key hashes came from `Keys.computeHash`, whose seed is random in each process. Equal keys from two nodes never matched, so an
+  orphan cleanup deleted 1% to 4% of the orders that another node had just written again. The simulation and the in-process node tests
+  share one seed, and passed. We first suspected the as-of filter, and then a subquery at another position; a log of the leader's hashes
+  showed the cause. Records now carry `Keys.computeFingerprint`, and the leader hashes that again before it indexes a table.
 - The leader's rule without the owner's filter overwrites a feed's rows. The two must never be deployed apart.
 - The first filter read the maximum version of base files also in tables without a version column, and failed the shard. Only the tests
   that merge between snapshot and commit found it.

@@ -1,5 +1,6 @@
 package io.mergepool.format.key;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
@@ -35,6 +36,15 @@ class KeyCodecTest {
         assertThat(LongStream.range(0, 4)
                         .map(length -> KeyCodec.getShardIndex(new byte[8 << length], 0, 8 << length, 1_000)))
                 .containsExactly(79L, 189L, 439L, 372L);
+    }
+
+    /** A stream's leader compares the fingerprints of other processes. */
+    @Test
+    void fingerprintIsEqualInEveryProcess() {
+        byte[] key = "order-123456789".getBytes(UTF_8);
+
+        assertThat(LongStream.of(3, 8, 15).map(length -> Keys.computeFingerprint(key, 0, (int) length)))
+                .containsExactly(3793928921858343684L, 5410442061193052234L, 5611062500732796386L);
     }
 
     @Test
