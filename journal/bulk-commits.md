@@ -34,7 +34,23 @@ first staged file exists. It costs one HEAD request a second for each shard with
 
 Several reservations in one shard would restart each other's jobs at every commit. A shard has one, and other begin records wait.
 
+## A feed with a version column
+
+A feed's row after the begin record has a higher sequence even if its version is lower.
+
+| Option | Result |
+|---|---|
+| Refuse the commit after any blind write to the table | Built first. A continuous feed made the commit fail at its timeout. It also exempted an `UPDATE` as of its snapshot, whose higher version a feed's lower one then hid |
+| Compare the feed's rows with the staged ones | Rejected. An abort would lose acknowledged rows |
+| Resolve visibility by version | Rejected. Every merge and the recovery order rows by sequence |
+| At the commit record, write the winning sorted rows again | Chosen. The cost follows the rows written since the begin record, and a feed whose versions are higher searches no key. Reads and writes of the shard wait meanwhile |
+
+## Short statements
+
+The answer to a begin record first ended the statement's priority, so short statements could refuse every commit record. A priority
+that covers the whole sort would make them wait for a dead pool. Owners therefore report progress, and the priority ends 5 s after the last report.
+
 ## Open
 
-In a table with a version column, a feed's row after the begin record has a higher sequence even if its version is lower. A commit
-that may insert keys is therefore refused after any blind write to the table, and a continuous feed makes it fail at its timeout.
+On a table without a version column, a blind tombstone between the snapshot and the begin record refuses an `INSERT ... SELECT`,
+because a merge may have dropped it. From the fourth conflict on, such writes wait for the evaluation.

@@ -4,14 +4,26 @@ import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorReason;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.key.PartitionRanges;
+import io.mergepool.format.vector.Values;
+import io.mergepool.protocol.CatalogEdit;
+import io.mergepool.protocol.CatalogTenant;
+import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.JobStatus;
+import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.ReadSet.BlindWriteRule;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.protocol.TenantPolicy;
+import io.mergepool.protocol.TenantTable;
+import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.bulk.BulkCommit;
 import io.mergepool.shard.ledger.CommitRecords;
 import io.mergepool.shard.write.BacklogBound;
@@ -20,18 +32,29 @@ import io.mergepool.simulation.TestTable.Row;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.testsupport.DetectsRemoval;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.assertj.core.api.Assertions;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The histories of bulk commits. A row's value is also its version. */
 class BulkCommitTest {
-    /** One bulk commit of {@link ScriptedCluster#SHARD}. */
+    /** One bulk commit. */
     private final class Bulk {
         final SimulatedNode node;
         final BulkCommit commit;
@@ -49,8 +72,11 @@ class BulkCommitTest {
         }
 
         Bulk stageUpserts(long value, long... ids) {
-            simulator.waitForResult(
-                    commit.stageRows(SHARD, List.of(BatchCodec.encode(script.createUpserts(value, ids)))));
+            return stageRows(SHARD, script.createUpserts(value, ids));
+        }
+
+        Bulk stageRows(ShardId shard, RowBatch rows) {
+            simulator.waitForResult(commit.stageRows(shard, List.of(BatchCodec.encode(rows))));
             return this;
         }
 
@@ -71,9 +97,29 @@ class BulkCommitTest {
         }
 
         CompletableFuture<CommitRequest> logBeginRecord() {
-            CompletableFuture<CommitRequest> record = commit.prepareRecord(header.build(), () -> {});
+            CompletableFuture<CommitRequest> record = new CompletableFuture<>();
+            var _ = commitRows(request -> {
+                        record.complete(request);
+                        return CompletableFuture.completedFuture(CommitOutcome.getDefaultInstance());
+                    })
+                    .exceptionally(error -> {
+                        record.completeExceptionally(error);
+                        return null;
+                    });
             simulator.advanceTime(Duration.ofSeconds(2));
             return record;
+        }
+
+        CompletableFuture<CommitOutcome> commitRows(Function<CommitRequest, CompletableFuture<CommitOutcome>> sender) {
+            return commit.commitRows(
+                    header.build(), script.cluster.table.schema().versioning() != null, () -> {}, sender);
+        }
+
+        /** Logs every record, and repeats them as a coordinator does. */
+        CompletableFuture<CommitOutcome> commitRows() {
+            CompletableFuture<CommitOutcome> outcome = commitRows(record -> node.host.commitRecord(0, record, _ -> {}));
+            simulator.advanceTime(Duration.ofSeconds(2));
+            return outcome;
         }
 
         CommitRequest sortRows() {
@@ -102,18 +148,31 @@ class BulkCommitTest {
 
     private <T> T runJobsUntilDone(CompletableFuture<T> result) {
         for (int round = 0; round < 30 && !result.isDone(); round++) {
-            script.owner.getStatus().getJobsList().stream()
-                    .filter(job -> job.getState() == JobStatus.State.QUEUED
-                            && job.getTrigger().equals("bulk_commit"))
-                    .forEach(job -> script.beginAttempt(job.getJob().getJobId()).installResult());
+            beginBulkJobs().forEach(ScriptedCluster.Attempt::installResult);
             simulator.advanceTime(Duration.ofSeconds(1));
         }
         return simulator.waitForResult(result);
     }
 
+    private List<ScriptedCluster.Attempt> beginBulkJobs() {
+        return script.owner.getStatus().getJobsList().stream()
+                .filter(job -> job.getState() == JobStatus.State.QUEUED
+                        && job.getTrigger().equals("bulk_commit"))
+                .map(job -> script.beginAttempt(job.getJob().getJobId()))
+                .toList();
+    }
+
+    private ScriptedCluster.Attempt beginBulkJob() {
+        simulator.advanceTime(Duration.ofSeconds(1));
+        return Iterables.getOnlyElement(beginBulkJobs());
+    }
+
     /** States which rows the next commit record changes. */
     private void expectUpserts(long value, long... ids) {
-        List<Map.Entry<Long, Optional<Row>>> changes = TestTable.listChanges(script.createUpserts(value, ids));
+        expectChanges(TestTable.listChanges(script.createUpserts(value, ids)));
+    }
+
+    private void expectChanges(List<Map.Entry<Long, Optional<Row>>> changes) {
         script.cluster.bucketChecker.expectBulkChanges(SHARD, changes);
         TestTable.applyChanges(script.expectedRows, changes);
     }
@@ -127,10 +186,14 @@ class BulkCommitTest {
         return script.cluster.table.createBatch(List.of(Map.entry(id, Optional.empty())));
     }
 
-    /** Repeats the read while the shard is being opened, as a coordinator does. */
-    private Map<Long, Row> readRows() {
-        Supplier<CompletableFuture<Void>> read = () -> script.owner.host.awaitAcknowledgedWrites(List.of(SHARD));
+    /** Repeats the call while the shard is being opened, as a coordinator does. */
+    private void awaitWrites(ShardId shard) {
+        Supplier<CompletableFuture<Void>> read = () -> script.owner.host.awaitAcknowledgedWrites(List.of(shard));
         simulator.waitForResult(read.get().exceptionallyCompose(_ -> read.get()));
+    }
+
+    private Map<Long, Row> readRows() {
+        awaitWrites(SHARD);
         return script.queryRows();
     }
 
@@ -256,26 +319,53 @@ class BulkCommitTest {
         script.acquireOnNewNode(nodeName);
     }
 
+    private void failManifestWrites() {
+        script.cluster.bucket.setFaultScript(request -> request.operation() == SimulatedBucket.Operation.PUT
+                        && request.key().endsWith("/manifest")
+                ? Fault.FAIL
+                : Fault.NONE);
+    }
+
+    /** Gives the leader time to trim its log, and then gives it the shard. */
+    private void killOwner(SimulatedNode leader) {
+        simulator.advanceTime(ScriptedCluster.COLLECTION_DURATION);
+        script.owner.process.kill();
+        script.owner = leader;
+        script.waitUntil(() ->
+                script.cluster.bucketChecker.isRevoked(script.getManifest().getOwnerId()));
+        script.cluster.bucket.setFaultScript(_ -> Fault.NONE);
+    }
+
     @DetectsRemoval(SafetyRule.UNAPPLIED_BULK_ENTRY_STAYS_IN_LOG)
+    void replaysBeginRecordThatDeadOwnerHadNotStored() {
+        SimulatedNode leader = script.owner;
+        moveShard("second");
+        failManifestWrites();
+        Bulk bulk = new Bulk(leader).stageUpserts(2, 1, 2);
+        CompletableFuture<CommitRequest> preparation = bulk.logBeginRecord();
+
+        killOwner(leader);
+
+        assertThat(script.getManifest().hasBulk()).isFalse();
+        simulator.waitForResult(leader.acquireShard(SHARD));
+        CommitRequest record = runJobsUntilDone(preparation);
+        expectUpserts(2, 1, 2);
+        bulk.logCommitRecord(record);
+        verifyRows();
+    }
+
+    @Test
     void replaysCommitRecordThatDeadOwnerHadNotStored() {
         SimulatedNode leader = script.owner;
         moveShard("second");
         Bulk bulk = new Bulk(leader).stageUpserts(2, 1, 2);
         CommitRequest record = bulk.sortRows();
-        script.cluster.bucket.setFaultScript(request -> request.operation() == SimulatedBucket.Operation.PUT
-                        && request.key().endsWith("/manifest")
-                ? Fault.FAIL
-                : Fault.NONE);
+        failManifestWrites();
         expectUpserts(2, 1, 2);
         bulk.logCommitRecord(record);
-        simulator.advanceTime(ScriptedCluster.COLLECTION_DURATION);
 
-        script.owner.process.kill();
+        killOwner(leader);
 
-        script.owner = leader;
-        script.waitUntil(() ->
-                script.cluster.bucketChecker.isRevoked(script.getManifest().getOwnerId()));
-        script.cluster.bucket.setFaultScript(_ -> Fault.NONE);
         assertThat(script.getManifest().hasBulk()).isTrue();
         // The replay of the commit record ends the first claim.
         simulator.waitForResult(leader.acquireShard(SHARD).exceptionally(_ -> null));
@@ -327,13 +417,362 @@ class BulkCommitTest {
         assertThat(readRows()).isEqualTo(script.expectedRows);
     }
 
-    @Test
-    void refusesCommitRecordWhoseHigherVersionFeedWouldHide() {
+    @DetectsRemoval(SafetyRule.BULK_COMMIT_REPEATS_HIDDEN_VERSIONS)
+    void keepsHigherVersionThanThatOfLaterFeedRow() {
         useVersionColumn();
-        Bulk bulk = new Bulk(script.owner).stageUpserts(6, 1);
+        Bulk bulk = new Bulk(script.owner).stageUpserts(6, 1, 2, 3, 4);
         CommitRequest record = bulk.sortRows();
-        commitFeed(script.createUpserts(5, 1));
+        commitFeed(script.createUpserts(5, 1, 2));
+        script.compactFully();
+        commitFeed(script.createUpserts(7, 2));
+        commitFeed(createTombstone(3));
 
-        assertConflict(() -> bulk.logCommitRecord(record));
+        expectUpserts(6, 1, 3, 4);
+        bulk.logCommitRecord(record);
+
+        assertThat(readRows()).isEqualTo(script.expectedRows);
+    }
+
+    @Test
+    void beginsInsertIntoTableWithVersionColumnAfterFeedHasDeletedKeys() {
+        useVersionColumn();
+        commitFeed(script.createUpserts(1, 1, 2));
+        Bulk bulk = new Bulk(script.owner)
+                .takeSnapshot(BlindWriteRule.SKIP_UPSERTED_KEYS)
+                .stageUpserts(6, 1, 2, 3);
+        commitFeed(createBatch(List.of(new Write(1, 5, 0, true), new Write(2, 7, 0, true))));
+        script.compactFully();
+
+        expectUpserts(6, 1, 3);
+        bulk.logCommitRecord(bulk.sortRows());
+
+        assertThat(readRows()).isEqualTo(script.expectedRows);
+    }
+
+    /** @param number tells rows with one version apart */
+    private record Write(long id, long version, long number, boolean isTombstone) {
+        static final Comparator<Write> VERSION_ORDER =
+                Comparator.comparingLong(Write::version).thenComparing(Write::isTombstone);
+
+        Map.Entry<Long, Optional<Row>> toChange() {
+            return Map.entry(id, isTombstone ? Optional.empty() : Optional.of(new Row(version, number)));
+        }
+    }
+
+    private RowBatch createBatch(List<Write> writes) {
+        return script.cluster.table.createBatch(
+                writes.stream().map(Write::toChange).toList(), index -> writes.get(index).version);
+    }
+
+    /** A feed, merges and moves surround each record. The bulk commit's rows apply as if they were in its begin record. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void equalsReferenceBesideRandomFeed(int seed) {
+        boolean hasVersionColumn = seed % 2 == 0;
+        if (hasVersionColumn) {
+            useVersionColumn();
+        }
+        SplittableRandom random = new SplittableRandom(seed);
+        Supplier<List<Write>> createWrites = () -> Stream.generate(() ->
+                        new Write(random.nextInt(24), random.nextInt(8), random.nextInt(), random.nextInt(4) == 0))
+                .limit(random.nextInt(1, 16))
+                .toList();
+        BinaryOperator<Write> selectWinner = (earlier, later) ->
+                hasVersionColumn && Write.VERSION_ORDER.compare(earlier, later) > 0 ? earlier : later;
+        // With and without the rows of the open bulk commit.
+        Map<Long, Write> finalWrites = new TreeMap<>();
+        Map<Long, Write> visibleWrites = new TreeMap<>();
+        Runnable runFeed = () -> {
+            for (int count = random.nextInt(4); count > 0; count--) {
+                List<Write> writes = createWrites.get();
+                simulator.waitForResult(script.commitRows(createBatch(writes)));
+                writes.forEach(write -> {
+                    finalWrites.merge(write.id, write, selectWinner);
+                    visibleWrites.merge(write.id, write, selectWinner);
+                });
+                TestTable.applyChanges(
+                        script.expectedRows,
+                        visibleWrites.values().stream().map(Write::toChange).toList());
+                assertThat(readRows()).isEqualTo(script.expectedRows);
+                switch (random.nextInt(5)) {
+                    case 0 -> moveShard("node-" + ++lastBatchNumber);
+                    case 1, 2 -> mergeLiveFiles(random.nextBoolean());
+                    default -> {}
+                }
+            }
+        };
+
+        for (int round = 0; round < 3; round++) {
+            runFeed.run();
+            Bulk bulk = new Bulk(script.owner);
+            for (int count = random.nextInt(1, 4); count > 0; count--) {
+                List<Write> writes = createWrites.get();
+                bulk.stageRows(SHARD, createBatch(writes));
+                writes.forEach(write -> finalWrites.merge(write.id, write, selectWinner));
+            }
+            CompletableFuture<CommitRequest> preparation = bulk.logBeginRecord();
+            runFeed.run();
+            CommitRequest record = runJobsUntilDone(preparation);
+            runFeed.run();
+            expectChanges(finalWrites.values().stream().map(Write::toChange).toList());
+            bulk.logCommitRecord(record);
+            visibleWrites.putAll(finalWrites);
+            assertThat(readRows()).isEqualTo(script.expectedRows);
+        }
+
+        script.restartOwner();
+        script.compactFully();
+        assertThat(readRows()).isEqualTo(script.expectedRows);
+        simulator.advanceTime(ScriptedCluster.COLLECTION_DURATION);
+        assertThat(script.cluster.bucketChecker.listGarbage()).isEmpty();
+    }
+
+    private static IntStream listSeeds() {
+        return IntStream.range(0, 30);
+    }
+
+    private void mergeLiveFiles(boolean isFull) {
+        script.requestCompaction(isFull);
+        script.owner.getStatus().getJobsList().stream()
+                .filter(job -> job.getState() == JobStatus.State.QUEUED
+                        && !job.getTrigger().equals("bulk_commit"))
+                .findFirst()
+                .ifPresent(job -> script.beginAttempt(job.getJob().getJobId()).installResult());
+    }
+
+    /** Sends a statement that has read the table at the current position, and upserts one row. */
+    private CompletableFuture<CommitOutcome> sendStatement(long value, long id) {
+        CommitRequest.Builder request = CommitRequest.newBuilder();
+        request.getRecordBuilder().setTenantName("tenant").getOutcomeBuilder().setRowCount(1);
+        request.getReadSetBuilder()
+                .setPosition(simulator.waitForResult(script.owner.host.readCommitPosition(0)))
+                .setStatementId(++lastBatchNumber)
+                .addTablesBuilder()
+                .setTableId(SHARD.getTableId());
+        byte[] rows = BatchCodec.encode(script.createUpserts(value, id));
+        request.addWritesBuilder()
+                .setTableId(SHARD.getTableId())
+                .addBatchesBuilder()
+                .setRowCount(1)
+                .setExpandedBytes(rows.length)
+                .setRows(ByteString.copyFrom(rows));
+        return script.owner.host.commitRecord(0, request.build(), _ -> {});
+    }
+
+    /** Returns the outcome of a bulk commit of the ids 1 and 2, whose second begin record waits for the pool. */
+    private CompletableFuture<CommitOutcome> startBulkCommitWithConflict() {
+        CompletableFuture<CommitOutcome> outcome =
+                new Bulk(script.owner).stageUpserts(2, 1, 2).commitRows();
+        long firstBeginSlot = script.getManifest().getBulk().getBeginSlot();
+        simulator.waitForResult(sendStatement(1, 1));
+        beginBulkJob().installResult();
+        script.waitUntil(() -> script.getManifest().getBulk().getBeginSlot() > firstBeginSlot);
+        return outcome;
+    }
+
+    @Test
+    void delaysStatementsButNoFeedWhilePoolSortsAfterConflict() {
+        CompletableFuture<CommitOutcome> outcome = startBulkCommitWithConflict();
+        ScriptedCluster.Attempt attempt = beginBulkJob();
+        CompletableFuture<CommitOutcome> statement = sendStatement(3, 1);
+
+        attempt.workFor(BulkCommit.PRIORITY_WITHOUT_PROGRESS.multipliedBy(3));
+        commitFeed(script.createUpserts(7, 2));
+
+        assertThat(statement).isNotDone();
+        expectUpserts(2, 1);
+        attempt.installResult();
+        simulator.waitForResult(outcome);
+        assertConflict(() -> simulator.waitForResult(statement));
+        assertThat(readRows()).isEqualTo(script.expectedRows);
+    }
+
+    @Test
+    void delaysNoStatementWhilePoolMakesNoProgress() {
+        CompletableFuture<CommitOutcome> outcome = startBulkCommitWithConflict();
+        CompletableFuture<CommitOutcome> statement = sendStatement(3, 3);
+
+        simulator.advanceTime(BulkCommit.PRIORITY_WITHOUT_PROGRESS.plusSeconds(3));
+
+        assertThat(statement).isCompleted();
+        script.expectedRows.put(3L, new Row(3, 0));
+        expectUpserts(2, 1, 2);
+        runJobsUntilDone(outcome);
+        assertThat(readRows()).isEqualTo(script.expectedRows);
+    }
+
+    @Test
+    void commitsRowsWithoutReadSetAcrossChangeOfLeader() {
+        Bulk bulk = new Bulk(script.startNode("coordinator")).stageUpserts(2, 1, 2);
+        CompletableFuture<CommitOutcome> outcome = bulk.commitRows();
+        script.restartOwner();
+
+        expectUpserts(2, 1, 2);
+        runJobsUntilDone(outcome);
+        bulk.commit.close();
+
+        verifyRows();
+    }
+
+    private void commitEdit(CatalogEdit.Builder edit) {
+        CatalogTenant tenant = CatalogTenant.newBuilder()
+                .setPolicy(TenantPolicy.newBuilder().setTenantName("tenant"))
+                .setTenantId("tenant".hashCode())
+                .build();
+        CommitRequest request = CommitRequest.newBuilder()
+                .setRecord(CommitRecords.createIngestRecord(
+                        tenant, SHARD.getTableId(), ScriptedCluster.createRequestId("edits", ++lastBatchNumber), 0))
+                .setCatalogEdit(edit.setTableName("table"))
+                .build();
+        simulator.waitForResult(script.owner.host.commitRecord(0, request, _ -> {}));
+    }
+
+    private void createCatalog() {
+        commitEdit(CatalogEdit.newBuilder()
+                .setCreateTenant(CatalogEdit.CreateTenant.newBuilder()
+                        .setTokenHash(ByteString.copyFrom(new byte[32]))
+                        .addImportedTables(TenantTable.newBuilder()
+                                .setTableId(SHARD.getTableId())
+                                .setName("table")
+                                .setShardCount(1)
+                                .setSchema(script.cluster.table.schema().toMessage()))));
+    }
+
+    private enum Phase {
+        STAGED,
+        SORTING,
+        INSTALLING,
+        SORTED
+    }
+
+    /** Returns the commit record. */
+    private CommitRequest sortRowsAround(Bulk bulk, Phase phase, Runnable action) {
+        Consumer<Phase> enterPhase = current -> {
+            if (current == phase) {
+                action.run();
+                simulator.advanceTime(Duration.ofSeconds(2));
+            }
+        };
+        enterPhase.accept(Phase.STAGED);
+        CompletableFuture<CommitRequest> preparation = bulk.logBeginRecord();
+        if (!preparation.isDone()) {
+            ScriptedCluster.Attempt attempt = beginBulkJob().uploadOutputs();
+            enterPhase.accept(Phase.SORTING);
+            script.injectManifestFault(Fault.HOLD);
+            assertThat(attempt.reportResult().getIsAccepted()).isTrue();
+            enterPhase.accept(Phase.INSTALLING);
+            script.cluster.bucket.releaseHeldRequests();
+        }
+        CommitRequest record = simulator.waitForResult(preparation);
+        enterPhase.accept(Phase.SORTED);
+        return record;
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void commitsAcrossAddedColumn(Phase phase) {
+        useVersionColumn();
+        createCatalog();
+        commitFeed(script.createUpserts(1, 1, 2));
+        Bulk bulk = new Bulk(script.owner)
+                .takeSnapshot(BlindWriteRule.SKIP_READ_KEYS)
+                .stageUpserts(6, 1, 2);
+        TestTable widerTable = script.cluster.table.addColumn();
+
+        CommitRequest record = sortRowsAround(
+                bulk,
+                phase,
+                () -> commitEdit(CatalogEdit.newBuilder()
+                        .setAddColumn(CatalogEdit.AddColumn.newBuilder()
+                                .setColumn(widerTable
+                                        .schema()
+                                        .toMessage()
+                                        .getColumnsList()
+                                        .getLast()))));
+        commitFeed(widerTable.createBatch(List.of(
+                new Write(1, 5, 0, false).toChange(), new Write(3, TestTable.VALUES_PER_WIDTH, 0, false).toChange())));
+        expectUpserts(6, 1, 2);
+        bulk.logCommitRecord(record);
+
+        verifyRows();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void conflictsWithTruncationAndPartitionDrop(Phase phase) {
+        createCatalog();
+        for (PartitionRange range : List.of(
+                new PartitionRanges(script.cluster.table.schema()).selectValue(Values.createScalar(0)),
+                PartitionRange.getDefaultInstance())) {
+            commitFeed(script.createUpserts(1, 1, 2));
+            Bulk bulk = new Bulk(script.owner)
+                    .takeSnapshot(BlindWriteRule.SKIP_READ_KEYS)
+                    .stageUpserts(2, 1, 2);
+            Runnable dropRows = () -> commitEdit(CatalogEdit.newBuilder()
+                    .setDropPartitions(CatalogEdit.DropPartitions.newBuilder().setPartitions(range)));
+
+            assertConflict(() -> bulk.logCommitRecord(sortRowsAround(bulk, phase, dropRows)));
+
+            bulk.commit.close();
+            script.expectedRows.clear();
+            script.waitUntil(() -> !script.getManifest().hasBulk());
+            assertThat(readRows()).isEmpty();
+        }
+        verifyRows();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void leavesNoObjectAfterCancellation(Phase phase) {
+        commitFeed(script.createUpserts(1, 1));
+        Bulk bulk = new Bulk(script.owner).stageUpserts(2, 1, 2);
+        if (phase != Phase.STAGED) {
+            var _ = bulk.logBeginRecord();
+            ScriptedCluster.Attempt attempt = beginBulkJob().uploadOutputs();
+            if (phase == Phase.INSTALLING) {
+                script.injectManifestFault(Fault.HOLD);
+            }
+            if (phase != Phase.SORTING) {
+                assertThat(attempt.reportResult().getIsAccepted()).isTrue();
+                simulator.advanceTime(Duration.ofSeconds(1));
+            }
+        }
+
+        bulk.commit.close();
+        simulator.advanceTime(Duration.ofSeconds(3));
+        script.cluster.bucket.releaseHeldRequests();
+
+        script.waitUntil(() -> !script.getManifest().hasBulk());
+        verifyRows();
+        assertThat(script.cluster.bucket.listKeys(BucketLayout.getStagingPrefix(SimulatedCluster.GROUP_NAME)))
+                .isEmpty();
+    }
+
+    @Test
+    void commitsSeveralTablesAtOnePosition() {
+        ShardId other = ShardId.newBuilder().setTableId(2).build();
+        script.createShard(other, "tenant");
+        RowBatch otherRows = script.createUpserts(3, 5);
+        Bulk bulk = new Bulk(script.owner).stageUpserts(2, 1).stageRows(other, otherRows);
+        Supplier<Map<Long, Row>> readOtherRows = () -> {
+            awaitWrites(other);
+            return TestTable.readRows(simulator, script.owner.host.acquireSnapshot(other));
+        };
+        CompletableFuture<CommitRequest> preparation = bulk.logBeginRecord();
+        List<ScriptedCluster.Attempt> attempts = beginBulkJobs();
+        attempts.getFirst().installResult();
+        simulator.advanceTime(Duration.ofSeconds(2));
+        assertThat(preparation).isNotDone();
+        attempts.getLast().installResult();
+        CommitRequest record = simulator.waitForResult(preparation);
+        assertThat(readRows()).isEmpty();
+        assertThat(readOtherRows.get()).isEmpty();
+
+        expectUpserts(2, 1);
+        script.cluster.bucketChecker.expectBulkChanges(other, TestTable.listChanges(otherRows));
+        bulk.logCommitRecord(record);
+
+        assertThat(readRows()).isEqualTo(script.expectedRows);
+        assertThat(readOtherRows.get()).isEqualTo(Map.of(5L, new Row(3, 0)));
     }
 }

@@ -31,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +55,9 @@ final class BulkChangeSet implements ChangeSet {
     private final BulkCommit commit;
     private final Function<TableDefinition, KeyCodec> getKeyCodec;
     private final MemoryReservation memory;
+    /** Measures the current wait, for an upload or for the commit. */
     private final Stopwatch stopwatch = Stopwatch.createStarted();
+
     private final Map<Long, TableRows> emptyWritesByTableId = new LinkedHashMap<>();
     private final Map<ShardId, ShardBuffer> buffers = new LinkedHashMap<>();
     private final Deque<Upload> uploads = new ArrayDeque<>();
@@ -121,6 +124,7 @@ final class BulkChangeSet implements ChangeSet {
 
     private void awaitOldestUpload() {
         Upload upload = uploads.removeFirst();
+        stopwatch.reset().start();
         while (!upload.completion.isDone()) {
             checkWait();
             upload.completion
@@ -153,14 +157,16 @@ final class BulkChangeSet implements ChangeSet {
         while (!uploads.isEmpty()) {
             awaitOldestUpload();
         }
-        return commit.prepareRecord(header, this::checkWait)
-                .thenComposeAsync(
-                        record -> {
-                            checkWait();
-                            return session.warehouse()
-                                    .commitRecord(List.copyOf(emptyWritesByTableId.values()), requestId, record);
-                        },
-                        Context.current().fixedContextExecutor(Thread::startVirtualThread));
+        stopwatch.reset().start();
+        List<TableRows> emptyWrites = List.copyOf(emptyWritesByTableId.values());
+        Executor executor = Context.current().fixedContextExecutor(Thread::startVirtualThread);
+        return commit.commitRows(
+                header,
+                emptyWrites.stream().allMatch(write -> write.table().schema().versioning() != null),
+                this::checkWait,
+                record -> CompletableFuture.runAsync(this::checkWait, executor)
+                        .thenComposeAsync(
+                                _ -> session.warehouse().commitRecord(emptyWrites, requestId, record), executor));
     }
 
     @Override

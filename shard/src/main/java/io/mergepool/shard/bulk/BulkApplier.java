@@ -15,6 +15,7 @@ import io.mergepool.shard.wal.LogPosition;
 import io.mergepool.shard.wal.ShardLog;
 import io.mergepool.shard.write.LogApplier;
 import io.mergepool.shard.write.ShardHeadroom;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -23,6 +24,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Applies a shard's BULK entries, and passes all others on. Such an entry is alone in its slot. It is applied by one manifest
@@ -31,6 +34,9 @@ import java.util.function.UnaryOperator;
 public final class BulkApplier implements ShardLog.Subscriber {
     /** @param completion completes when the entries are passed on or applied */
     private record Delivery(LogPosition position, List<LogEntry> entries, CompletableFuture<Void> completion) {}
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(BulkApplier.class);
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
     private final HostContext context;
     private final OwnedShard shard;
@@ -79,7 +85,8 @@ public final class BulkApplier implements ShardLog.Subscriber {
                         resumeDeliveries();
                     });
         } else if (step.hasCommittedBeginSlot()) {
-            applyCommit(step.getCommittedBeginSlot());
+            // The coordinator may have read the sorted files from a swap whose response is still in flight.
+            shard.getManifestWriter().runAfterEdits(() -> applyCommit(step.getCommittedBeginSlot()));
         } else if (BulkManifests.hasReservation(shard.getManifest(), step.getAbortedBeginSlot())) {
             shard.getBulkSorter().cancelSort();
             editManifest(manifest -> manifest.toBuilder().clearBulk().build(), this::resumeDeliveries);
@@ -91,16 +98,37 @@ public final class BulkApplier implements ShardLog.Subscriber {
     /** The files' sequences are below those of published rows, so their visibility is resolved by opening the shard again. */
     private void applyCommit(long beginSlot) {
         Manifest manifest = shard.getManifest();
-        if (BulkManifests.hasReservation(manifest, beginSlot)) {
-            // The coordinator may have read the sorted files from a swap whose response is still in flight. This edit
-            // follows it.
-            editManifest(BulkManifests::commitReservation, () -> {});
-            shard.reopenShard();
-        } else {
+        if (isStopped) {
+            return;
+        }
+        if (!BulkManifests.hasReservation(manifest, beginSlot)) {
             shard.handleDamage(new MergepoolException(
                     ErrorCode.CORRUPT_DATA,
                     "Object %s lacks the committed rows of begin_slot=%d"
                             .formatted(BucketLayout.getManifestKey(shard.getId()), beginSlot)));
+            return;
+        }
+        context.handleResult(
+                HiddenVersionWriter.writeFiles(context, manifest, () -> !isStopped),
+                files -> {
+                    if (!isStopped) {
+                        editManifest(current -> BulkManifests.commitReservation(current, files), () -> {});
+                        shard.reopenShard();
+                    }
+                },
+                error -> handleReadError(manifest, error));
+    }
+
+    /** The files of {@code manifest} are not pinned, so a missing one is damage only if no merge has replaced any. */
+    private void handleReadError(Manifest manifest, Throwable error) {
+        if (!isStopped
+                && MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA)
+                && shard.getManifest().getFilesList().equals(manifest.getFilesList())) {
+            shard.releaseUnreadableShard(error);
+        } else {
+            LOGGER.warn("Cannot yet apply a bulk commit to {}", StoredManifest.describeShard(manifest), error);
+            context.scheduleTask(
+                    RETRY_DELAY, () -> applyCommit(manifest.getBulk().getBeginSlot()));
         }
     }
 

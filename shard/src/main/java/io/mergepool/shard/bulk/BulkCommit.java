@@ -2,6 +2,7 @@ package io.mergepool.shard.bulk;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.hash.Hashing;
 import io.mergepool.common.Backoff;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ErrorReason;
@@ -24,6 +25,7 @@ import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.ownership.StoredManifest;
 import io.mergepool.shard.wal.GroupLog;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -35,7 +37,7 @@ import java.util.function.Supplier;
 
 /**
  * The coordinator's side of one bulk commit: it stages rows, logs the begin record, and waits until every shard has them sorted.
- * The caller then logs the commit record. One thread at a time calls the methods, none of which blocks.
+ * The caller's sender then logs the commit record. One thread at a time calls the methods, none of which blocks.
  */
 public final class BulkCommit implements AutoCloseable {
     /** Runs a call on the host's event loop. The result fails if the host ends first. */
@@ -45,6 +47,9 @@ public final class BulkCommit implements AutoCloseable {
 
     /** A memtable keeps the low 32 bits of some sequences, so the gap that a reservation leaves in it must be shorter. */
     private static final long MAX_SHARD_ROW_COUNT = Integer.MAX_VALUE;
+
+    /** For how long other statements wait for a bulk commit that has had a conflict, after its last progress. */
+    public static final Duration PRIORITY_WITHOUT_PROGRESS = Duration.ofSeconds(5);
 
     private static final Backoff POLL_BACKOFF = Backoff.ofMillis(50, 400);
 
@@ -87,20 +92,44 @@ public final class BulkCommit implements AutoCloseable {
     }
 
     /**
-     * Completes with {@code header} as the commit record, which lacks only the names of its tables. It may be called again.
+     * Commits the staged rows. Without a read set they depend on no stored row, so a conflict only repeats the begin record and the
+     * sort. It may be called again.
      *
      * @param header its writes, if any, have only the snapshot sequences of shards
+     * @param hasVersionColumns whether every written table has a version column
      * @param waitCheck runs on the event loop before each wait, and throws a MergepoolException to end the call
+     * @param sender logs the commit record, which lacks only the names of its tables. It is called on the event loop
      */
-    public CompletableFuture<CommitRequest> prepareRecord(CommitRequest header, Runnable waitCheck) {
-        CommitRequest begin = createBeginRecord(header);
+    public CompletableFuture<CommitOutcome> commitRows(
+            CommitRequest header,
+            boolean hasVersionColumns,
+            Runnable waitCheck,
+            Function<CommitRequest, CompletableFuture<CommitOutcome>> sender) {
+        CommitRequest begin = createBeginRecord(header, hasVersionColumns);
         return caller.callAsync(() -> context.continueOnLoop(HostContext.combineFutures(uploads))
-                .thenCompose(_ -> logBeginRecord(begin, waitCheck, 0))
-                .thenCompose(beginSlot -> awaitSortedFiles(beginSlot, waitCheck)
-                        .thenApply(hasVersioning -> createCommitRecord(header, beginSlot, hasVersioning))));
+                        .thenCompose(_ -> logBeginRecord(begin, waitCheck, 0))
+                        .thenCompose(beginSlot -> awaitSortedFiles(beginSlot, waitCheck)
+                                .thenCompose(_ -> sender.apply(createCommitRecord(header, beginSlot)))))
+                .exceptionallyCompose(error -> !header.hasReadSet()
+                                && GrpcErrors.toMergepoolException(error).getReason() == ErrorReason.CONFLICT
+                        ? caller.callAsync(() -> awaitBackoff(waitCheck, 0))
+                                .thenCompose(_ -> commitRows(header, hasVersionColumns, waitCheck, sender))
+                        : CompletableFuture.failedFuture(error));
     }
 
-    private CommitRequest createBeginRecord(CommitRequest header) {
+    private ReadSet getReadSet(CommitRequest header) {
+        return header.hasReadSet()
+                ? header.getReadSet()
+                : ReadSet.newBuilder()
+                        .setStatementId(Hashing.farmHashFingerprint64()
+                                        .hashUnencodedChars(bulkId)
+                                        .asLong()
+                                | 1)
+                        .setPriorityMillis(PRIORITY_WITHOUT_PROGRESS.toMillis())
+                        .build();
+    }
+
+    private CommitRequest createBeginRecord(CommitRequest header, boolean hasVersionColumns) {
         Map<ShardId, StagedRows.Builder> rowsByShard = new HashMap<>();
         filesByShard.forEach((shard, files) ->
                 rowsByShard.put(shard, StagedRows.newBuilder().setBulkId(bulkId).addAllFiles(files)));
@@ -119,29 +148,30 @@ public final class BulkCommit implements AutoCloseable {
         }
         CommitRequest.Builder request = CommitRequest.newBuilder()
                 .setRecord(CommitRecord.newBuilder().setTenantName(tenantName))
-                .addAllWrites(
-                        createWrites(shard -> BulkStep.newBuilder().setBegin(requireNonNull(rowsByShard.get(shard)))));
-        return (header.hasReadSet() ? request.setReadSet(header.getReadSet()) : request).build();
+                .addAllWrites(createWrites(shard -> BulkStep.newBuilder()
+                        .setStatementId(getReadSet(header).getStatementId())
+                        .setBegin(requireNonNull(rowsByShard.get(shard)))));
+        if (header.hasReadSet()) {
+            // Merges keep the tombstones of a table with a version column, so the owners find the deleted keys.
+            request.setReadSet(header.getReadSet().toBuilder()
+                    .setBlindWriteRule(
+                            hasVersionColumns && rule == ReadSet.BlindWriteRule.SKIP_UPSERTED_KEYS
+                                    ? ReadSet.BlindWriteRule.SKIP_READ_KEYS
+                                    : rule));
+        }
+        return request.build();
     }
 
-    /**
-     * The begin record had no conflict, and later blind writes have higher sequences, so only later statements conflict. With a
-     * version column, a higher sequence is right only if the blind write was compared with the version of the row that was read.
-     */
-    private CommitRequest createCommitRecord(CommitRequest header, long beginSlot, boolean hasVersioning) {
-        CommitRequest.Builder request = header.toBuilder()
+    /** The begin record had no conflict, and later blind writes have higher sequences, so only later statements conflict. */
+    private CommitRequest createCommitRecord(CommitRequest header, long beginSlot) {
+        return header.toBuilder()
                 .clearWrites()
-                .addAllWrites(createWrites(_ -> BulkStep.newBuilder().setCommittedBeginSlot(beginSlot)));
-        boolean conflictsWithBlindWrites =
-                hasVersioning && header.getReadSet().getBlindWriteRule() != ReadSet.BlindWriteRule.SKIP_READ_KEYS;
-        request.getReadSetBuilder()
-                .setPosition(beginSlot)
-                .setDelaysBlindWrites(false)
-                .setBlindWriteRule(
-                        conflictsWithBlindWrites
-                                ? ReadSet.BlindWriteRule.REFUSE
-                                : ReadSet.BlindWriteRule.SKIP_READ_KEYS);
-        return request.build();
+                .addAllWrites(createWrites(_ -> BulkStep.newBuilder().setCommittedBeginSlot(beginSlot)))
+                .setReadSet(getReadSet(header).toBuilder()
+                        .setPosition(beginSlot)
+                        .setDelaysBlindWrites(false)
+                        .setBlindWriteRule(ReadSet.BlindWriteRule.SKIP_READ_KEYS))
+                .build();
     }
 
     private List<TableWrite> createWrites(Function<ShardId, BulkStep.Builder> createStep) {
@@ -175,18 +205,16 @@ public final class BulkCommit implements AutoCloseable {
         return expiry;
     }
 
-    /** Polls one manifest at a time. Completes with whether any shard has a version column. */
-    private CompletableFuture<Boolean> awaitSortedFiles(long beginSlot, Runnable waitCheck) {
-        CompletableFuture<Boolean> result = CompletableFuture.completedFuture(false);
+    /** Polls one manifest at a time. */
+    private CompletableFuture<Void> awaitSortedFiles(long beginSlot, Runnable waitCheck) {
+        CompletableFuture<Void> result = CompletableFuture.completedFuture(null);
         for (ShardId shard : filesByShard.keySet()) {
-            result = result.thenCompose(hasVersioning -> pollManifest(shard, beginSlot, waitCheck, 0)
-                    .thenApply(manifest -> hasVersioning || manifest.getSchema().hasVersioning()));
+            result = result.thenCompose(_ -> pollManifest(shard, beginSlot, waitCheck, 0));
         }
         return result;
     }
 
-    private CompletableFuture<Manifest> pollManifest(
-            ShardId shard, long beginSlot, Runnable waitCheck, int retryIndex) {
+    private CompletableFuture<Void> pollManifest(ShardId shard, long beginSlot, Runnable waitCheck, int retryIndex) {
         return StoredManifest.readManifest(context.store, shard).thenCompose(stored -> {
             Manifest manifest = stored.filter(value -> !value.getIsDropped())
                     .orElseThrow(() -> new MergepoolException(
@@ -194,7 +222,7 @@ public final class BulkCommit implements AutoCloseable {
             if (manifest.getLog().getNextSlot() > beginSlot) {
                 checkReservation(manifest, beginSlot);
                 if (manifest.getBulk().getIsSorted()) {
-                    return CompletableFuture.completedFuture(manifest);
+                    return CompletableFuture.completedFuture(null);
                 }
             }
             return awaitBackoff(waitCheck, retryIndex)

@@ -6,7 +6,10 @@ import io.mergepool.protocol.BulkReservation;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.StagedRows;
+import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.HostContext;
 import io.mergepool.shard.compaction.KeyRanges;
+import io.mergepool.shard.ownership.StoredManifest;
 import java.util.List;
 
 /** The manifest edits of a bulk commit. */
@@ -16,6 +19,20 @@ public final class BulkManifests {
     /** Returns the first reserved sequence, or Long.MAX_VALUE if {@code manifest} has no reservation. */
     public static long getFirstReservedSequence(Manifest manifest) {
         return manifest.hasBulk() ? manifest.getBulk().getRows().getFiles(0).getMinSequence() : Long.MAX_VALUE;
+    }
+
+    static long getLastReservedSequence(Manifest manifest) {
+        return manifest.getBulk().getRows().getFilesList().getLast().getMaxSequence();
+    }
+
+    /** Returns the prefix of the delta files that the owner writes for the reservation. */
+    static String getDeltaPrefix(Manifest manifest) {
+        return BucketLayout.getEpochPrefix(manifest.getShard(), manifest.getEpoch()) + "bulk-"
+                + manifest.getBulk().getBeginSlot() + (manifest.getBulk().getIsSorted() ? "-repeated/" : "/");
+    }
+
+    static String createDeltaName(HostContext context, Manifest manifest) {
+        return getDeltaPrefix(manifest) + context.createUniqueName() + ".delta";
     }
 
     static boolean hasReservation(Manifest manifest, long beginSlot) {
@@ -44,13 +61,18 @@ public final class BulkManifests {
         return result.build();
     }
 
-    static Manifest commitReservation(Manifest manifest) {
+    /** @param repeatedFiles the result of the {@link HiddenVersionWriter} */
+    static Manifest commitReservation(Manifest manifest, List<FileMetadata> repeatedFiles) {
         Manifest.Builder result =
                 manifest.toBuilder().clearBulk().addAllFiles(manifest.getBulk().getSortedFilesList());
         // Such a checkpoint claims to reflect the reserved sequences.
         if (manifest.getVisibility().getMaxSequence() >= getFirstReservedSequence(manifest)) {
             result.clearVisibility();
         }
-        return result.build();
+        Manifest committed = result.build();
+        for (FileMetadata file : repeatedFiles) {
+            committed = StoredManifest.addDeltaFile(committed, file);
+        }
+        return committed;
     }
 }

@@ -3,6 +3,7 @@ package io.mergepool.shard.bulk;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.BulkReservation;
+import io.mergepool.protocol.BulkStep;
 import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.JobStatus;
 import io.mergepool.protocol.Manifest;
@@ -39,6 +40,7 @@ public final class BulkSorter {
     /** Whether rows are being filtered, or the result of that is being stored. */
     private boolean isBusy;
 
+    private boolean isReportingProgress;
     private boolean isCheckingAbort;
     private long lastAbortCheckNanos;
 
@@ -49,14 +51,13 @@ public final class BulkSorter {
         this.lastAbortCheckNanos = context.loop.getNanoTime();
     }
 
-    /** Returns whether the object {@code name} is a filtered or sorted file that the reservation needs. */
+    /** Returns whether the object {@code name} is a delta file or a sorted file that the reservation needs. */
     public boolean isInUse(String name) {
         Manifest manifest = shard.getManifest();
         return manifest.hasBulk()
-                && (manifest.getBulk().getIsSorted()
-                        ? KeyRanges.getNames(manifest.getBulk().getSortedFilesList())
-                                .contains(name)
-                        : name.startsWith(StagedRowFilter.getOutputPrefix(manifest)));
+                && (name.startsWith(BulkManifests.getDeltaPrefix(manifest))
+                        || KeyRanges.getNames(manifest.getBulk().getSortedFilesList())
+                                .contains(name));
     }
 
     /** Call it before the edit that removes or replaces the reservation. */
@@ -78,6 +79,7 @@ public final class BulkSorter {
         }
         if (!isCheckingAbort && context.hasElapsed(lastAbortCheckNanos, ABORT_CHECK_INTERVAL)) {
             abortIfUnstaged(reservation);
+            reportProgress(reservation);
         }
         if (isBusy
                 || reservation.getIsSorted()
@@ -135,7 +137,10 @@ public final class BulkSorter {
                 .getAttributes(reservation.getRows().getFiles(0).getName())
                 .thenCompose(attributes -> attributes.isPresent() || !isOpen(reservation)
                         ? CompletableFuture.completedFuture(null)
-                        : log.commitRecord(shard.getStreamIndex(), createAbortRecord(reservation), _ -> {}));
+                        : log.commitRecord(
+                                shard.getStreamIndex(),
+                                createRecord(BulkStep.newBuilder().setAbortedBeginSlot(reservation.getBeginSlot())),
+                                _ -> {}));
         // The next check repeats a call that has failed.
         context.handleResult(check.exceptionally(_ -> null), _ -> {
             isCheckingAbort = false;
@@ -143,15 +148,31 @@ public final class BulkSorter {
         });
     }
 
-    private CommitRequest createAbortRecord(BulkReservation reservation) {
+    /** Reports nothing while the job waits for the pool, so that other statements then stop waiting for this one. */
+    private void reportProgress(BulkReservation reservation) {
+        boolean isJobRunning = shard.getJobs()
+                .findBulkJob()
+                .map(job -> job.getStatus().getState())
+                .filter(state -> state == JobStatus.State.RUNNING || state == JobStatus.State.INSTALLING)
+                .isPresent();
+        if (!isReportingProgress && (isBusy || isJobRunning)) {
+            isReportingProgress = true;
+            CommitRequest report =
+                    createRecord(BulkStep.newBuilder().setProgressingBeginSlot(reservation.getBeginSlot()));
+            context.handleResult(
+                    log.commitRecord(shard.getStreamIndex(), report, _ -> {}).exceptionally(_ -> null),
+                    _ -> isReportingProgress = false);
+        }
+    }
+
+    private CommitRequest createRecord(BulkStep.Builder step) {
         CommitRequest.Builder request = CommitRequest.newBuilder();
         request.getRecordBuilder().setTenantName(shard.getTenantName());
         request.addWritesBuilder()
                 .setTableId(shard.getId().getTableId())
                 .addBatchesBuilder()
                 .setShardIndex(shard.getId().getShardIndex())
-                .getBulkBuilder()
-                .setAbortedBeginSlot(reservation.getBeginSlot());
+                .setBulk(step);
         return request.build();
     }
 }

@@ -11,7 +11,6 @@ import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.StagedRows;
-import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.ownership.OwnedShard;
 import io.mergepool.storage.PreparedBatch;
@@ -47,11 +46,6 @@ final class StagedRowFilter {
         this.skipsChangedKeys = staged.hasSnapshot()
                 && staged.getSnapshot().getSequence() + 1 < BulkManifests.getFirstReservedSequence(manifest)
                 && SafetyRule.STAGED_ROWS_SKIP_CHANGED_KEYS.isEnforced();
-    }
-
-    static String getOutputPrefix(Manifest manifest) {
-        return BucketLayout.getEpochPrefix(manifest.getShard(), manifest.getEpoch()) + "bulk-"
-                + manifest.getBulk().getBeginSlot() + "/";
     }
 
     /** Completes with the delta files to sort. Call it once, on the event loop. */
@@ -121,7 +115,7 @@ final class StagedRowFilter {
         if (blocks.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        String name = getOutputPrefix(manifest) + context.createUniqueName() + ".delta";
+        String name = BulkManifests.createDeltaName(context, manifest);
         return context.continueOnLoop(
                         context.computeInBackground(() -> DeltaFile.writeEncoded(name, blocks, firstSequence)))
                 .thenCompose(file -> {

@@ -427,7 +427,7 @@ public final class ShardJobs {
     }
 
     /**
-     * Fences the jobs whose install is not yet queued for the manifest. Returns the task that commits the other installs to the
+     * Fences the merges of live files whose install is not yet queued. Returns the task that commits the other installs to the
      * table, which must precede the table edit. It need not wait for their swaps, because an install changes no answer.
      */
     public Runnable fenceJobsForTableEdit() {
@@ -435,7 +435,7 @@ public final class ShardJobs {
         for (MergeJob job : List.copyOf(jobs.values())) {
             if (job.commitInstall != null) {
                 commits.add(job.commitInstall);
-            } else if (SafetyRule.TABLE_EDIT_FENCES_JOBS.isEnforced()) {
+            } else if (!job.isBulkSort() && SafetyRule.TABLE_EDIT_FENCES_JOBS.isEnforced()) {
                 removeJob(job);
                 shard.getCollector().requestSweep();
             }

@@ -42,7 +42,7 @@ public final class ManifestWriter {
     }
 
     /** Runs {@code task} once all edits so far are durable. */
-    void runAfterEdits(Runnable task) {
+    public void runAfterEdits(Runnable task) {
         if (isSwapping) {
             editManifest(UnaryOperator.identity(), task);
         } else {

@@ -219,8 +219,16 @@ final class CommitAdmission {
                 error -> refuseCommit(commit, error));
     }
 
-    /** Returns false if {@code commit} repeats an open begin record, or is refused. */
+    /** Returns false if {@code commit} is a progress report, repeats an open begin record, or is refused. */
     private boolean checkBulkStep(PendingCommit commit) {
+        Optional<BulkStep> report = OpenBulkCommits.findStep(commit).filter(BulkStep::hasProgressingBeginSlot);
+        if (report.isPresent()) {
+            bulkCommits
+                    .findStatementId(commit, report.get().getProgressingBeginSlot())
+                    .ifPresent(id -> priorities.recordBulkProgress(commit.record.getTenantName(), id));
+            answerCommit(commit, LogResponse.newBuilder().setOutcome(CommitOutcome.getDefaultInstance()));
+            return false;
+        }
         Optional<CommitOutcome> outcome = bulkCommits.findBeginOutcome(commit);
         if (outcome.isPresent()) {
             waitingCommits.removeCommit(commit);
@@ -262,6 +270,7 @@ final class CommitAdmission {
     private void refuseConflict(PendingCommit commit, StatementKeys keys) {
         term.host.metrics.mutationConflicts.increment();
         waitingCommits.removeCommit(commit);
+        bulkCommits.recordConflict(commit);
         priorities.addPriority(commit, keys);
         priorities.delayBlindWrites(commit, lastDemandId + 1);
         priorities.suspendExpiry(commit);
@@ -312,6 +321,10 @@ final class CommitAdmission {
         if (bulkStep.isPresent()) {
             pipeline.finishSlot();
             bulkCommits.recordStep(commit, bulkStep.get(), pipeline.getOpenSlot());
+            if (bulkStep.get().hasBegin()) {
+                priorities.recordBulkProgress(
+                        commit.record.getTenantName(), bulkStep.get().getStatementId());
+            }
         }
         if (bulkStep.isEmpty() || bulkStep.get().hasCommittedBeginSlot()) {
             conflicts.recordCommit(commit, pipeline.getOpenSlot());
@@ -377,7 +390,9 @@ final class CommitAdmission {
         if (commit.request.getCommit().hasCatalogEdit()) {
             response.setCatalogVersion(catalog.getCommittedVersion());
         }
-        if (!response.hasRefusal() || !CommitMessages.isRepeatedAfter(response.getRefusal())) {
+        if (response.hasRefusal()
+                ? !CommitMessages.isRepeatedAfter(response.getRefusal())
+                : !response.getOutcome().hasBeginSlot()) {
             releasePriority(commit);
         }
         commit.result.complete(response.build());

@@ -18,7 +18,7 @@ import java.util.Optional;
  * never committed, so this state is not stored. Leader loop only.
  */
 final class OpenBulkCommits {
-    private record Begin(String bulkId, long slot) {}
+    private record Begin(String bulkId, long statementId, long slot) {}
 
     private final Map<ShardId, StreamShard> shards;
     private final Map<ShardId, Begin> beginsByShard = new HashMap<>();
@@ -74,11 +74,28 @@ final class OpenBulkCommits {
         if (step.hasBegin()) {
             // A dropped shard has no owner that would abort its begin record.
             beginsByShard.keySet().retainAll(shards.keySet());
-            commit.batches.forEach(batch ->
-                    beginsByShard.put(batch.shardId, new Begin(step.getBegin().getBulkId(), slot)));
+            commit.batches.forEach(batch -> beginsByShard.put(
+                    batch.shardId, new Begin(step.getBegin().getBulkId(), step.getStatementId(), slot)));
         } else {
-            long beginSlot = step.hasCommittedBeginSlot() ? step.getCommittedBeginSlot() : step.getAbortedBeginSlot();
-            beginsByShard.values().removeIf(begin -> begin.slot == beginSlot);
+            removeBegin(step.hasCommittedBeginSlot() ? step.getCommittedBeginSlot() : step.getAbortedBeginSlot());
         }
+    }
+
+    /** Ends the begin record of a commit record that has a conflict, so that the next one need not wait for an abort record. */
+    void recordConflict(PendingCommit commit) {
+        findStep(commit)
+                .filter(BulkStep::hasCommittedBeginSlot)
+                .ifPresent(step -> removeBegin(step.getCommittedBeginSlot()));
+    }
+
+    private void removeBegin(long beginSlot) {
+        beginsByShard.values().removeIf(begin -> begin.slot == beginSlot);
+    }
+
+    /** Returns the statement id of the open begin record in {@code beginSlot}, which has the first shard of {@code commit}. */
+    Optional<Long> findStatementId(PendingCommit commit, long beginSlot) {
+        return findBegin(commit.batches.getFirst())
+                .filter(begin -> begin.slot == beginSlot)
+                .map(Begin::statementId);
     }
 }

@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Table;
 import io.mergepool.protocol.ReadSet;
 import io.mergepool.protocol.SenderLease;
+import io.mergepool.shard.bulk.BulkCommit;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -97,6 +98,15 @@ final class StatementPriorities {
             priority.isExpirySuspended = false;
             priority.expiryNanos =
                     term.loop.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(priority.readSet.getPriorityMillis());
+        }
+    }
+
+    /** Extends the priority, if any, of a statement whose begin record is logged. Blind writes no longer conflict with it. */
+    void recordBulkProgress(String tenantName, long statementId) {
+        Priority priority = priorities.get(tenantName, statementId);
+        if (priority != null) {
+            priority.firstDelayedDemandId = Long.MAX_VALUE;
+            priority.expiryNanos = term.loop.getNanoTime() + BulkCommit.PRIORITY_WITHOUT_PROGRESS.toNanos();
         }
     }
 
