@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>io.mergepool</groupId>
-      <artifactId>mergepool-frontend</artifactId>
+      <artifactId>mergepool-query</artifactId>
     </dependency>
     <dependency>
       <groupId>io.mergepool</groupId>

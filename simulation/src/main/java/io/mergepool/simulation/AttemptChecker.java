@@ -14,6 +14,7 @@ import io.mergepool.protocol.ReportAttemptRequest;
 import io.mergepool.protocol.ReportAttemptResponse;
 import io.mergepool.simulation.InvariantViolation.Invariant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -132,8 +133,12 @@ final class AttemptChecker {
         }
     }
 
-    /** Checks that a swap exchanged exactly the inputs of accepted results for their outputs, and returns how many. */
-    int checkInstalls(List<FileMetadata> removedFiles, List<FileMetadata> addedFiles) {
+    /**
+     * Checks that a swap exchanged exactly the inputs of accepted results for their outputs, and returns how many.
+     *
+     * @param hasDrop whether the swap also has a partition drop, which may remove any file, outputs included
+     */
+    int checkInstalls(List<FileMetadata> removedFiles, List<FileMetadata> addedFiles, boolean hasDrop) {
         Set<String> removedNames = getNames(removedFiles);
         Set<String> addedNames = getNames(addedFiles.stream()
                 .filter(file -> file.getKind() == FileKind.BASE)
@@ -142,7 +147,9 @@ final class AttemptChecker {
         for (AcceptedResult result : List.copyOf(uninstalledResults.reversed())) {
             if (!result.inputNames().isEmpty()
                     && removedNames.containsAll(result.inputNames())
-                    && addedNames.containsAll(result.outputNames())) {
+                    && (hasDrop
+                            ? !Collections.disjoint(addedNames, result.outputNames())
+                            : addedNames.containsAll(result.outputNames()))) {
                 removedNames.removeAll(result.inputNames());
                 addedNames.removeAll(result.outputNames());
                 uninstalledResults.remove(result);
@@ -151,7 +158,7 @@ final class AttemptChecker {
             }
         }
         simulator.checkInvariant(
-                removedNames.isEmpty() && addedNames.isEmpty(),
+                (hasDrop || removedNames.isEmpty()) && addedNames.isEmpty(),
                 Invariant.AT_MOST_ONE_INSTALL_PER_INPUT,
                 () -> "no accepted result removes %s and adds %s".formatted(removedNames, addedNames));
         return installCount;

@@ -4,6 +4,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.CatalogTenant;
 import io.mergepool.protocol.CommitOutcome;
+import io.mergepool.protocol.CommitRecord;
 import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardBatch;
@@ -34,32 +35,39 @@ final class BlindWriter {
 
     /** @param rowsByShard encoded rows for shards of one tenant, in a deterministic order */
     CommitRequest createRequest(Map<ShardId, byte[]> rowsByShard, @Nullable RequestId requestId) {
-        Map<Long, TableWrite.Builder> writesByTableId = new LinkedHashMap<>();
-        long rowCount = 0;
-        for (Map.Entry<ShardId, byte[]> entry : rowsByShard.entrySet()) {
-            ShardBatch batch = CommitMessages.createBatches(
-                            cluster.table.schema(), Map.of(entry.getKey().getShardIndex(), entry.getValue()))
-                    .getFirst();
-            writesByTableId
-                    .computeIfAbsent(entry.getKey().getTableId(), TableWrite.newBuilder()::setTableId)
-                    .addBatches(batch);
-            rowCount += batch.getRowCount();
-        }
-        ShardId firstShard = rowsByShard.keySet().iterator().next();
-        String tenantName = cluster.bucketChecker.getManifest(firstShard).getTenantName();
+        List<TableWrite> writes = createWrites(rowsByShard);
         return CommitRequest.newBuilder()
-                .setRecord(CommitRecords.createIngestRecord(
-                        CatalogTenant.newBuilder()
-                                .setPolicy(TenantPolicy.newBuilder().setTenantName(tenantName))
-                                .setTenantId(tenantName.hashCode())
-                                .build(),
-                        firstShard.getTableId(),
+                .setRecord(createRecord(
+                        rowsByShard.keySet().iterator().next(),
                         Objects.requireNonNullElseGet(requestId, this::createRequestId),
-                        rowCount))
-                .addAllWrites(writesByTableId.values().stream()
-                        .map(TableWrite.Builder::build)
-                        .toList())
+                        writes.stream()
+                                .flatMap(write -> write.getBatchesList().stream())
+                                .mapToLong(ShardBatch::getRowCount)
+                                .sum()))
+                .addAllWrites(writes)
                 .build();
+    }
+
+    List<TableWrite> createWrites(Map<ShardId, byte[]> rowsByShard) {
+        Map<Long, TableWrite.Builder> writesByTableId = new LinkedHashMap<>();
+        rowsByShard.forEach((shard, rows) -> writesByTableId
+                .computeIfAbsent(shard.getTableId(), TableWrite.newBuilder()::setTableId)
+                .addAllBatches(
+                        CommitMessages.createBatches(cluster.table.schema(), Map.of(shard.getShardIndex(), rows))));
+        return writesByTableId.values().stream().map(TableWrite.Builder::build).toList();
+    }
+
+    /** Returns a header for the tenant and the table of {@code shard}. */
+    CommitRecord createRecord(ShardId shard, RequestId requestId, long rowCount) {
+        String tenantName = cluster.bucketChecker.getTenantName(shard);
+        return CommitRecords.createIngestRecord(
+                CatalogTenant.newBuilder()
+                        .setPolicy(TenantPolicy.newBuilder().setTenantName(tenantName))
+                        .setTenantId(tenantName.hashCode())
+                        .build(),
+                shard.getTableId(),
+                requestId,
+                rowCount);
     }
 
     RequestId createRequestId() {

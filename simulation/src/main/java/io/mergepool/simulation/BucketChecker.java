@@ -19,7 +19,6 @@ import io.mergepool.protocol.LogSection;
 import io.mergepool.protocol.LogSlot;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.PartitionRange;
-import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ScalarValue;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.ShardLogState;
@@ -43,7 +42,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -57,8 +55,8 @@ final class BucketChecker implements SimulatedBucket.Listener {
 
         /** What the next bulk commit changes in rows. */
         final List<Map.Entry<Long, Optional<TestTable.Row>>> expectedBulkChanges = new ArrayList<>();
-        /** The ids that each drop deletes when the ledger first has its request, by request hash. */
-        final Map<Long, Predicate<Long>> expectedDrops = new TreeMap<>();
+
+        String tenantName = "";
     }
 
     private record SlotDrops(String key, ListMultimap<ShardId, PartitionRange> ranges) {}
@@ -92,11 +90,9 @@ final class BucketChecker implements SimulatedBucket.Listener {
         return history == null ? Manifest.getDefaultInstance() : history.manifest;
     }
 
-    void expectPartitionDrop(ShardId shard, RequestId requestId, Predicate<Long> isDroppedId) {
-        historiesByKey
-                .computeIfAbsent(BucketLayout.getManifestKey(shard), _ -> new ShardHistory())
-                .expectedDrops
-                .put(LedgerStates.createRequest(requestId).getRequestHash(), isDroppedId);
+    /** Unlike the manifest, this has the name after a drop too. */
+    String getTenantName(ShardId shard) {
+        return historiesByKey.getOrDefault(BucketLayout.getManifestKey(shard), new ShardHistory()).tenantName;
     }
 
     /** A release does not wait for an install that is being prepared. That may then fail to read its outputs, and is ignored. */
@@ -165,28 +161,6 @@ final class BucketChecker implements SimulatedBucket.Listener {
         }
     }
 
-    /** Applies the drops that {@code manifest} records. Their swap may remove files or mark them, and adds none. */
-    private void checkPartitionDrops(ShardHistory history, Manifest manifest) {
-        for (long requestHash : manifest.getLedger().getRequests().getKeysList()) {
-            Predicate<Long> isDroppedId = history.expectedDrops.remove(requestHash);
-            if (isDroppedId != null) {
-                history.rows.keySet().removeIf(isDroppedId);
-                Set<String> removedNames = KeyRanges.getNames(history.manifest.getFilesList());
-                removedNames.removeAll(KeyRanges.getNames(manifest.getFilesList()));
-                liveNames.removeAll(removedNames);
-                retiredNames.addAll(removedNames);
-                history.manifest = history.manifest.toBuilder()
-                        .clearFiles()
-                        .addAllFiles(manifest.getFilesList().stream()
-                                .filter(file -> liveNames.contains(file.getName()))
-                                .toList())
-                        .build();
-                checkFiles(history, FileMetadata.getDefaultInstance());
-                checkFiles(history, manifest.getVisibility());
-            }
-        }
-    }
-
     private void recordLoggedDrops(String key, byte[] body) {
         Matcher matcher = SLOT_KEY.matcher(key);
         if (!matcher.matches() || body.length == StoredMessages.ENVELOPE_BYTES) {
@@ -243,7 +217,9 @@ final class BucketChecker implements SimulatedBucket.Listener {
     }
 
     private void checkManifest(ShardHistory history, Manifest manifest) {
-        checkPartitionDrops(history, manifest);
+        if (history.tenantName.isEmpty()) {
+            history.tenantName = manifest.getTenantName();
+        }
         boolean hasDrop = applyFlushedDrops(history, manifest);
         List<FileMetadata> removed = new ArrayList<>(history.manifest.getFilesList());
         removed.removeAll(manifest.getFilesList());
@@ -304,8 +280,7 @@ final class BucketChecker implements SimulatedBucket.Listener {
                 TestTable.applyChanges(history.rows, history.expectedBulkChanges);
                 history.expectedBulkChanges.clear();
             }
-            // A drop may remove the outputs of an install in the same swap.
-            installCount += hasDrop ? 0 : cluster.attemptChecker.checkInstalls(removed, added);
+            installCount += cluster.attemptChecker.checkInstalls(removed, added, hasDrop);
             checkFiles(history, FileMetadata.getDefaultInstance());
             if (manifest.hasVisibility()) {
                 checkFiles(history, manifest.getVisibility());
@@ -389,14 +364,14 @@ final class BucketChecker implements SimulatedBucket.Listener {
                         .toList();
     }
 
-    /** Returns the objects other than live files, manifests, their version records, leases, fences and statement records. */
+    /** Returns the objects other than live files, manifests, their version records, leases and fences. */
     List<String> listGarbage() {
         return bucket.getContents().list("").join().stream()
                 .filter(object ->
                         !(object.key().contains("/wal/") && object.sizeBytes() == StoredMessages.ENVELOPE_BYTES))
                 .map(ObjectSummary::key)
                 .filter(key -> !historiesByKey.containsKey(key.replaceFirst("/version$", "/manifest")))
-                .filter(key -> !isStreamState(key) && !key.startsWith(SimulatedCluster.STATEMENT_PREFIX))
+                .filter(key -> !isStreamState(key))
                 .filter(key -> !liveNames.contains(key) && !key.startsWith(leasePrefix))
                 .toList();
     }

@@ -78,7 +78,7 @@ final class FaultInjector {
         this.simulator = cluster.simulator;
         this.placement = placement;
         this.enabledKinds = Stream.of(Kind.values())
-                .filter(kind -> kind == Kind.MOVE_SHARD || simulator.drawBoolean(0.5))
+                .filter(kind -> kind == Kind.MOVE_SHARD || kind == Kind.CHANGE_STREAM || simulator.drawBoolean(0.5))
                 .filter(kind -> kind != Kind.CHANGE_STREAM || changesStreams)
                 .toList();
         this.hasSuspensions = simulator.drawBoolean(0.5);

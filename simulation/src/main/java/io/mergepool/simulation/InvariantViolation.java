@@ -23,6 +23,8 @@ final class InvariantViolation extends AssertionError {
         FRESH_QUERIES,
         /** A tenant's writes and queries are strictly serializable. */
         ONE_COMMIT_ORDER,
+        /** Each statement has read, and takes effect in, the state at its index in one serial order of the records. */
+        SERIALIZABLE_STATEMENTS,
         /** The edits and reads of a tenant's catalog are linearizable. */
         ONE_CATALOG_ORDER,
         AT_MOST_ONE_INSTALL_PER_INPUT,

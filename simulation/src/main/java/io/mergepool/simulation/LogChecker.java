@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ObjLongConsumer;
 
 /** Reads the committed slots of the first log stream in order, checks that each blind write had credit or a grant, and that the stored record trims a slot before it is deleted. */
 final class LogChecker implements SimulatedBucket.Listener {
@@ -20,10 +21,16 @@ final class LogChecker implements SimulatedBucket.Listener {
     private final Map<String, LogSlot> uncheckedSlotsByKey = new HashMap<>();
     private final Set<ShardId> shardsWithCredit = new HashSet<>();
     private StreamRecord previousRecord = StreamRecord.getDefaultInstance();
+    private ObjLongConsumer<LogSlot> slotHandler = (_, _) -> {};
     private long nextSlot;
 
     LogChecker(Simulator simulator) {
         this.simulator = simulator;
+    }
+
+    /** {@code handler} receives each committed slot and its number, in order, once the stream's record covers it. */
+    void setSlotHandler(ObjLongConsumer<LogSlot> handler) {
+        slotHandler = handler;
     }
 
     @Override
@@ -73,13 +80,16 @@ final class LogChecker implements SimulatedBucket.Listener {
     }
 
     private void checkSlot(LogSlot slot) {
+        slotHandler.accept(slot, nextSlot);
         // Credit may be given and withdrawn within one slot.
         slot.getCreditsList().forEach(credit -> shardsWithCredit.add(credit.getShard()));
         for (LogSection section : slot.getSectionsList()) {
             simulator.checkInvariant(
                     shardsWithCredit.contains(section.getShard())
                             || section.getEntriesList().stream()
-                                    .allMatch(entry -> entry.getAttachment() != 0 || entry.getHasGrant()),
+                                    .allMatch(entry -> entry.getAttachment() != 0
+                                            || entry.getHasGrant()
+                                            || entry.getRowCount() == 0),
                     Invariant.NO_APPEND_WITHOUT_CREDIT,
                     () -> getSlotKey(nextSlot));
         }

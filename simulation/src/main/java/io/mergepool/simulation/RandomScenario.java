@@ -29,7 +29,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /** One seed: a random cluster under random load and faults, then the checks of progress and of leaks. */
 final class RandomScenario {
@@ -46,6 +45,9 @@ final class RandomScenario {
     private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(10);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+    /** Longer than the clients write, and short enough for the final merge. */
+    private static final Duration UNREACHED_TOMBSTONE_RETENTION = Duration.ofSeconds(100);
+
     private static final long FIRST_TABLE_ID = 7;
     private static final long MAX_QUERY_MILLIS = 25_000;
     private static final long MAX_RESTART_MILLIS = 10_000;
@@ -56,18 +58,26 @@ final class RandomScenario {
     private final List<Client> clients = new ArrayList<>();
     private final Placement placement;
     private final Workload workload;
+    /** Positions and catalogs belong to one stream, so such a seed has neither statements nor table edits. */
+    private final boolean changesStreams;
+
+    private final LogChecker logChecker;
     private boolean isRecovering;
 
     RandomScenario(long seed) {
         simulator = new Simulator(seed);
         TestTable table = TestTable.createTable(simulator.drawElement(List.of(TestTable.Layout.values())));
-        workload =
-                seed % 3 == 2 ? Workload.TENANTS : simulator.drawBoolean(0.25) ? Workload.STATEMENTS : Workload.SHARDS;
+        workload = seed % 3 == 2 ? Workload.TENANTS : seed % 6 == 1 ? Workload.STATEMENTS : Workload.SHARDS;
+        changesStreams = workload == Workload.SHARDS && simulator.drawBoolean(0.25);
+        if (workload == Workload.STATEMENTS && simulator.drawBoolean(0.25)) {
+            table = table.addVersioning(UNREACHED_TOMBSTONE_RETENTION);
+        }
         if (workload == Workload.SHARDS && simulator.drawBoolean(0.25)) {
             table = table.addVersioning(Duration.ofSeconds(simulator.drawElement(List.of(1, 5))));
         }
         cluster = new SimulatedCluster(simulator, table, drawConfiguration(simulator));
-        cluster.bucket.addListener(new LogChecker(simulator));
+        logChecker = new LogChecker(simulator);
+        cluster.bucket.addListener(logChecker);
         placement = new Placement(cluster, references);
     }
 
@@ -106,7 +116,7 @@ final class RandomScenario {
                 simulator.random.nextInt(2, 40),
                 simulator.random.nextInt(1, 6),
                 4,
-                SimulatedClient.MUTATION_PART_BYTES);
+                RequestConfiguration.DEFAULT.mutationPartBytes());
         return name -> new ShardHostConfiguration(
                 SimulatedCluster.GROUP_NAME,
                 name,
@@ -140,7 +150,7 @@ final class RandomScenario {
             cluster.startScheduler();
             return cluster.getSchedulerProcess();
         });
-        FaultInjector faults = new FaultInjector(cluster, placement, workload != Workload.TENANTS);
+        FaultInjector faults = new FaultInjector(cluster, placement, changesStreams);
         faults.start();
         clients.forEach(Client::scheduleRequest);
         scheduleLongQuery();
@@ -191,24 +201,35 @@ final class RandomScenario {
         long maxIdleMillis = simulator.drawElement(List.of(2000L, 5000L));
         for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
             ReferenceShard reference = createShard(
-                    node, "tenant" + shardIndex % 2, FIRST_TABLE_ID, shardIndex, simulator.random.nextInt(1, 4));
+                    node, "tenant" + shardIndex % 2, FIRST_TABLE_ID + shardIndex, 0, simulator.random.nextInt(1, 4));
             simulator.waitForResult(node.acquireShard(reference.id));
+            if (!changesStreams) {
+                simulator.waitForResult(node.editor.createTable(reference.id, 1));
+            }
             RowBatch counterRow = cluster.table.createBatch(
                     List.of(Map.entry(ReferenceShard.COUNTER_ID, Optional.of(new TestTable.Row(0, 0)))));
             simulator.waitForResult(node.writer.writeRows(reference.id, BatchCodec.encode(counterRow), null));
             for (int writerIndex = 0; writerIndex < reference.getWriterCount(); writerIndex++) {
-                clients.add(new SimulatedClient(cluster, reference, writerIndex, maxIdleMillis));
+                clients.add(new SimulatedClient(cluster, reference, writerIndex, maxIdleMillis, !changesStreams));
             }
         }
     }
 
-    /** The second table replaces the first one under the same name. */
+    /** Some shards begin in no stream or in another one, so that their table's edits may precede their joining. */
     private void createStatementClient(SimulatedNode node) {
-        List<List<ReferenceShard>> tables = LongStream.of(FIRST_TABLE_ID, FIRST_TABLE_ID + 1)
-                .mapToObj(tableId -> List.of(
-                        createShard(node, "tenant0", tableId, 0, 1), createShard(node, "tenant0", tableId, 1, 1)))
-                .toList();
-        clients.add(new StatementClient(cluster, tables));
+        List<ShardId> shards = new ArrayList<>();
+        for (long tableId = FIRST_TABLE_ID; tableId < FIRST_TABLE_ID + 2; tableId++) {
+            int shardCount = simulator.random.nextInt(1, 3);
+            for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
+                shards.add(createShard(node, "tenant0", tableId, shardIndex, 0).id);
+                if (simulator.drawBoolean(0.8)) {
+                    simulator.waitForResult(
+                            node.host.acquireShard(shards.getLast(), simulator.drawBoolean(0.1) ? 1 : 0));
+                }
+            }
+            simulator.waitForResult(node.editor.createTable(shards.getLast(), shardCount));
+        }
+        clients.add(new StatementClient(cluster, logChecker, shards));
     }
 
     /** Some shards begin outside their tenant's home stream, as after an upgrade from format version 3. */
@@ -272,7 +293,7 @@ final class RandomScenario {
     }
 
     private void checkAnswer(SimulatedNode node, ReferenceShard reference) {
-        if (workload == Workload.TENANTS) {
+        if (workload != Workload.SHARDS) {
             return;
         }
         node.findSnapshot(reference.id).ifPresent(snapshot -> {
@@ -337,7 +358,7 @@ final class RandomScenario {
     private void checkMergedShard(ReferenceShard reference) {
         SimulatedNode owner = cluster.findClaimants(reference.id).getFirst();
         Map<Long, TestTable.Row> rows = TestTable.readRows(simulator, owner.host.acquireSnapshot(reference.id));
-        if (workload != Workload.TENANTS) {
+        if (workload == Workload.SHARDS) {
             reference.checkAnswer(owner.host.getNodeId(), rows);
         }
         List<FileMetadata> files =

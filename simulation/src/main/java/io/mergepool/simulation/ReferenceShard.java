@@ -69,15 +69,8 @@ final class ReferenceShard {
         writer.versions.add(values);
     }
 
-    /** The owner has acknowledged the last write, so no snapshot may lack it. */
-    void confirmWrite(int writerIndex) {
-        confirmDirectAppend(writerIndex);
-        writers.get(writerIndex).visibleIndex = writers.get(writerIndex).acknowledgedIndex;
-        hasChanged = true;
-    }
-
     /** The stream's leader has acknowledged the last write. */
-    void confirmDirectAppend(int writerIndex) {
+    void confirmWrite(int writerIndex) {
         writers.get(writerIndex).acknowledgedIndex =
                 writers.get(writerIndex).versions.size() - 1;
     }
@@ -86,7 +79,9 @@ final class ReferenceShard {
     Runnable beginRead() {
         List<Integer> indexes =
                 writers.stream().map(writer -> writer.acknowledgedIndex).toList();
+        long incrementCount = acknowledgedIncrementCount;
         return () -> {
+            minCounter = Math.max(minCounter, incrementCount);
             for (int writerIndex = 0; writerIndex < writers.size(); writerIndex++) {
                 WriterState writer = writers.get(writerIndex);
                 writer.visibleIndex = Math.max(writer.visibleIndex, indexes.get(writerIndex));
@@ -100,8 +95,7 @@ final class ReferenceShard {
     }
 
     void confirmIncrement() {
-        minCounter = Math.max(minCounter, ++acknowledgedIncrementCount);
-        hasChanged = true;
+        acknowledgedIncrementCount++;
     }
 
     void beginDrop() {

@@ -146,10 +146,7 @@ final class SimulatedBucket {
     private void notifyWrite(String key, ByteBuffer body) {
         byte[] bytes = new byte[body.remaining()];
         body.duplicate().get(bytes);
-        simulator.recordEvent(
-                "put",
-                // A statement record has a random attempt id and the real time.
-                key.startsWith(SimulatedCluster.STATEMENT_PREFIX) ? key : key + " " + Arrays.hashCode(bytes));
+        simulator.recordEvent("put", key + " " + Arrays.hashCode(bytes));
         listeners.forEach(listener -> listener.handleWrite(key, bytes));
     }
 

@@ -1,38 +1,34 @@
 package io.mergepool.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Throwables;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
-import io.mergepool.format.key.PartitionRanges;
-import io.mergepool.format.vector.Values;
+import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.Manifest;
-import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardId;
-import io.mergepool.shard.ShardHost;
-import io.mergepool.shard.ledger.RequestOutcome;
 import io.mergepool.simulation.InvariantViolation.Invariant;
-import io.mergepool.storage.scan.RowMutation;
+import io.mergepool.simulation.TestTable.Row;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** One producer on one shard. It sends a request at a time and repeats it, with the same id, until it is answered. */
 final class SimulatedClient implements Client {
-    /** About 9 rows, so that a DELETE has one part, as the reference requires, and a wide UPDATE has several. */
-    static final long MUTATION_PART_BYTES = 800;
-
     private static final int ID_COUNT = 48;
     private static final long MAX_BULK_IDLE_MILLIS = 1500;
 
@@ -41,17 +37,15 @@ final class SimulatedClient implements Client {
     private final ReferenceShard reference;
     private final int writerIndex;
     private final long maxIdleMillis;
+    private final boolean hasCatalog;
     /** Such a client does not wait for an owner that is cut off, so it also writes just after a change of leader. */
     private final boolean isBulkLoader;
 
     private final SimulatedProcess process;
     private final VersionedFeed versionedFeed;
-    private final List<Function<ShardHost, CompletableFuture<Void>>> answeredRequests = new ArrayList<>();
+    private final List<Function<SimulatedNode, CompletableFuture<CommitOutcome>>> answeredRequests = new ArrayList<>();
     /** Has the columns that this client has added itself, so that batches of all widths mix. */
     private TestTable batchTable;
-
-    /** The table as of the last failed request, like a catalog that is read again only then. */
-    private TestTable mutationTable;
 
     private long batchNumber;
 
@@ -59,12 +53,19 @@ final class SimulatedClient implements Client {
     private boolean isStopping;
     private boolean isBusy;
 
-    SimulatedClient(SimulatedCluster cluster, ReferenceShard reference, int writerIndex, long maxIdleMillis) {
+    /** @param hasCatalog whether the shard is the only one of a table in the catalog. If not, all requests are blind writes */
+    SimulatedClient(
+            SimulatedCluster cluster,
+            ReferenceShard reference,
+            int writerIndex,
+            long maxIdleMillis,
+            boolean hasCatalog) {
+        this.hasCatalog = hasCatalog;
         this.cluster = cluster;
         this.simulator = cluster.simulator;
         this.reference = reference;
         this.batchTable = cluster.table;
-        this.mutationTable = cluster.table;
+
         this.writerIndex = writerIndex;
         this.versionedFeed = new VersionedFeed(simulator, reference, writerIndex);
         this.isBulkLoader = simulator.drawBoolean(0.25);
@@ -121,11 +122,13 @@ final class SimulatedClient implements Client {
             sendBatch(requestId);
         } else if (choice < 0.08 && !answeredRequests.isEmpty()) {
             sendRequest(simulator.drawElement(answeredRequests), _ -> {});
+        } else if (!hasCatalog) {
+            sendBatch(requestId);
         } else if (choice < 0.12
                 && cluster.table.schema().partitionColumnIndex().isPresent()) {
             sendPartitionDrop(requestId);
         } else if (0.68 <= choice && choice < 0.7) {
-            sendAddedColumn();
+            sendAddedColumn(requestId);
         } else if (choice < 0.7) {
             sendBatch(requestId);
         } else if (choice < 0.8) {
@@ -160,35 +163,18 @@ final class SimulatedClient implements Client {
     }
 
     private void sendRows(byte[] rows, RequestId requestId) {
-        SimulatedNode node = simulator.drawElement(List.copyOf(cluster.getNodes()));
         boolean wasDropped = reference.isDropped()
                 && !cluster.logDamage.isDroppedDuringDamage(reference.id)
                 && !cluster.manifestDamage.isDroppedDuringRollback(reference.id);
-        Function<ShardHost, CompletableFuture<Void>> request = host -> new BlindWriter(cluster, host)
-                .commitRows(Map.of(reference.id, rows), requestId, SimulatedNetwork.CALL_TIMEOUT)
-                .thenRun(() -> {});
-        var _ = cluster.network
-                .callServer(process, node.process, () -> request.apply(node.host))
-                .whenComplete((_, error) -> {
-                    if (error != null) {
-                        checkError(node, error);
-                        if (reference.isDropped()) {
-                            isBusy = false;
-                        } else {
-                            process.schedule(
-                                    simulator.drawMillis(0, isBulkLoader ? 50 : 500), () -> sendRows(rows, requestId));
-                        }
-                        return;
-                    }
+        sendRequest(
+                node -> node.writer.commitRows(Map.of(reference.id, rows), requestId, SimulatedNetwork.CALL_TIMEOUT),
+                _ -> {
                     simulator.checkInvariant(
                             !wasDropped,
                             Invariant.ANSWERS_EQUAL_REFERENCE,
                             () -> "a write to a dropped shard was acknowledged");
-                    simulator.recordEvent("direct append acknowledged", node.process.getName());
-                    answeredRequests.add(request);
-                    reference.confirmDirectAppend(writerIndex);
-                    cluster.findClaimants(reference.id).forEach(this::startRead);
-                    process.execute(this::scheduleRequest);
+                    simulator.recordEvent("direct append acknowledged", "");
+                    reference.confirmWrite(writerIndex);
                 });
     }
 
@@ -211,19 +197,20 @@ final class SimulatedClient implements Client {
 
     private void sendPartitionDrop(RequestId requestId) {
         List<Long> ids = listOwnPartitionIds();
-        PartitionRange range = new PartitionRanges(cluster.table.schema())
-                .selectValue(Values.createScalar(ids.getFirst() / TestTable.IDS_PER_DAY));
+        OptionalLong day = OptionalLong.of(ids.getFirst() / TestTable.IDS_PER_DAY);
         reference.beginWrite(
                 writerIndex,
                 ids.stream()
                         .map(id -> Map.entry(id, Optional.<TestTable.Row>empty()))
                         .toList());
         versionedFeed.forgetIds(ids);
-        cluster.bucketChecker.expectPartitionDrop(reference.id, requestId, ids::contains);
-        sendRequest(host -> host.dropPartitions(reference.id, range, requestId), _ -> {
-            simulator.recordEvent("partition dropped", "");
-            reference.confirmWrite(writerIndex);
-        });
+        sendRequest(
+                node -> node.editor.commitRequest(
+                        reference.id, node.editor.createPartitionDrop(reference.id, day, requestId)),
+                _ -> {
+                    simulator.recordEvent("partition dropped", "");
+                    reference.confirmWrite(writerIndex);
+                });
     }
 
     /** The manifest of a dropped shard has no schema. */
@@ -232,12 +219,15 @@ final class SimulatedClient implements Client {
         return manifest.getIsDropped() ? cluster.table : new TestTable(TableSchema.fromMessage(manifest.getSchema()));
     }
 
-    private void sendAddedColumn() {
+    private void sendAddedColumn(RequestId requestId) {
         TestTable extended = readTable().addColumn();
-        sendRequest(host -> host.extendSchema(reference.id, extended.schema()), _ -> {
-            simulator.recordEvent("column added", "");
-            batchTable = extended;
-        });
+        sendRequest(
+                node -> node.editor.commitRequest(
+                        reference.id, node.editor.createColumnAddition(reference.id, extended, requestId)),
+                _ -> {
+                    simulator.recordEvent("column added", "");
+                    batchTable = extended;
+                });
     }
 
     private void sendDelete(RequestId requestId) {
@@ -251,9 +241,8 @@ final class SimulatedClient implements Client {
                 ids.stream()
                         .map(id -> Map.entry(id, Optional.<TestTable.Row>empty()))
                         .toList());
-        Supplier<RowMutation> mutation = () -> mutationTable.createMutation(idFilter, _ -> Optional.empty());
-        sendRequest(host -> host.mutate(reference.id, mutation.get(), false, requestId), outcome -> {
-            long changedRowCount = outcome.changedRowCount();
+        sendStatement(requestId, idFilter, _ -> Optional.empty(), outcome -> {
+            long changedRowCount = outcome.getRowCount();
             simulator.checkInvariant(
                     changedRowCount == ids.size(),
                     Invariant.ANSWERS_EQUAL_REFERENCE,
@@ -266,45 +255,57 @@ final class SimulatedClient implements Client {
     private void sendIncrement(RequestId requestId) {
         int divisor = simulator.drawBoolean(0.3) ? 1 : 8;
         int remainder = simulator.random.nextInt(divisor);
-        Supplier<RowMutation> mutation = () -> mutationTable.createMutation(
-                id -> id == ReferenceShard.COUNTER_ID || id % divisor == remainder,
-                row -> Optional.of(new TestTable.Row(row.value(), row.counter() + 1)));
         reference.beginIncrement();
-        sendRequest(
-                host -> host.mutate(reference.id, mutation.get(), false, requestId), _ -> reference.confirmIncrement());
+        // As of its snapshot, a row of the ExpiryChecker would replace a lower version that follows an expired
+        // tombstone.
+        sendStatement(
+                requestId,
+                id -> id == ReferenceShard.COUNTER_ID
+                        || (id % divisor == remainder && !reference.expiryChecker.hasId(id)),
+                row -> Optional.of(new TestTable.Row(row.value(), row.counter() + 1)),
+                _ -> reference.confirmIncrement());
     }
 
-    private <T> void sendRequest(Function<ShardHost, CompletableFuture<T>> request, Consumer<T> answerHandler) {
-        Runnable retry =
-                () -> process.schedule(simulator.drawMillis(20, 500), () -> sendRequest(request, answerHandler));
-        List<SimulatedNode> nodes = cluster.findClaimants(reference.id);
-        if (reference.isDropped()) {
-            isBusy = false;
-            return;
-        }
-        if (nodes.isEmpty()) {
-            retry.run();
-            return;
-        }
-        SimulatedNode node = simulator.drawElement(nodes);
+    private void sendStatement(
+            RequestId requestId,
+            Predicate<Long> idFilter,
+            Function<Row, Optional<Row>> change,
+            Consumer<CommitOutcome> outcomeHandler) {
+        List<ShardId> shards = List.of(reference.id);
+        SimulatedStatement.Planner planner = (tables, _, snapshot) -> SimulatedStatement.createEvaluation(
+                shards,
+                Map.of(
+                        reference.id,
+                        tables.apply(reference.id)
+                                .changeRows(requireNonNull(snapshot.get(reference.id)), idFilter, change)));
+        Duration evaluationTime = simulator.drawMillis(0, simulator.drawBoolean(0.3) ? 500 : 0);
+        sendRequest(
+                node -> new SimulatedStatement(cluster, node, shards, false, requestId, planner)
+                        .executeStatement(evaluationTime),
+                outcomeHandler);
+    }
+
+    private void sendRequest(
+            Function<SimulatedNode, CompletableFuture<CommitOutcome>> request, Consumer<CommitOutcome> outcomeHandler) {
+        SimulatedNode node = simulator.drawElement(List.copyOf(cluster.getNodes()));
         var _ = cluster.network
-                .callServer(process, node.process, () -> request.apply(node.host))
-                .whenComplete((answer, error) -> {
-                    if (answer instanceof RequestOutcome outcome && !outcome.isComplete()) {
-                        simulator.recordEvent("statement part applied", node.process.getName());
-                        process.execute(() -> sendRequest(request, answerHandler));
-                        return;
-                    }
+                .callServer(process, node.process, () -> request.apply(node))
+                .whenComplete((outcome, error) -> {
                     if (error == null) {
-                        answeredRequests.add(host -> request.apply(host).thenRun(() -> {}));
-                        simulator.recordEvent("write acknowledged", node.process.getName());
-                        answerHandler.accept(answer);
+                        answeredRequests.add(request);
+                        outcomeHandler.accept(outcome);
+                        cluster.findClaimants(reference.id).forEach(this::startRead);
                         process.execute(this::scheduleRequest);
                         return;
                     }
-                    mutationTable = readTable();
                     checkError(node, error);
-                    retry.run();
+                    if (reference.isDropped()) {
+                        isBusy = false;
+                    } else {
+                        process.schedule(
+                                simulator.drawMillis(0, isBulkLoader ? 50 : 500),
+                                () -> sendRequest(request, outcomeHandler));
+                    }
                 });
     }
 

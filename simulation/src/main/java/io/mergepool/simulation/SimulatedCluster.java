@@ -11,7 +11,6 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.scheduler.Scheduler;
 import io.mergepool.scheduler.SchedulerConfig;
 import io.mergepool.scheduler.autoscale.ExecutorProvider;
-import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.ShardHostConfiguration;
 import java.time.Duration;
 import java.util.Collection;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** One node group, its pool and its bucket, with the checkers that watch them. It does nothing until it is driven. */
 final class SimulatedCluster {
     static final String GROUP_NAME = "group";
-    static final String STATEMENT_PREFIX = BucketLayout.getStatementPrefix(GROUP_NAME);
+
     static final String SCHEDULER_NAME = "scheduler";
 
     final Simulator simulator;

@@ -34,6 +34,7 @@ final class SimulatedNode {
     final MemoryManager memory;
     final StorageShardHost host;
     final BlindWriter writer;
+    final TableEditor editor;
     final JobOwner jobOwner;
     final CompletableFuture<Void> startup;
 
@@ -84,6 +85,7 @@ final class SimulatedNode {
                         memory,
                         new SimpleMeterRegistry()));
         writer = new BlindWriter(cluster, host);
+        editor = new TableEditor(cluster, this);
         jobOwner = cluster.attemptChecker.observeOwner(this);
         jobQueue.start();
         startup = host.start().thenRun(() -> isStarted = true);

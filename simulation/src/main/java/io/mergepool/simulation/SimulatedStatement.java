@@ -1,7 +1,10 @@
 package io.mergepool.simulation;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.mergepool.common.ErrorReason;
 import io.mergepool.common.GrpcErrors;
+import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.CommitOutcome;
@@ -10,14 +13,18 @@ import io.mergepool.protocol.ReadSet;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardBatch;
 import io.mergepool.protocol.ShardId;
+import io.mergepool.protocol.TableRead;
 import io.mergepool.protocol.TableWrite;
 import io.mergepool.query.ConflictPolicy;
+import io.mergepool.shard.catalog.StreamCatalog;
+import io.mergepool.shard.catalog.TenantCatalogs;
 import io.mergepool.simulation.TestTable.Row;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Stands in for the coordinator of one statement: a query and a commit record, repeated as its {@link ConflictPolicy} says. */
 final class SimulatedStatement {
@@ -26,61 +33,142 @@ final class SimulatedStatement {
         Map<ShardId, RowBatch> computeChanges(Map<ShardId, Map<Long, Row>> snapshot);
     }
 
+    interface Planner {
+        /** @param tables gives each shard's table in the coordinator's catalog, which may be outdated */
+        Evaluation evaluatePlan(
+                Function<ShardId, TestTable> tables, long position, Map<ShardId, Map<Long, Row>> snapshot);
+    }
+
+    /** @param changes only for shards that were read, and empty if the statement changes no row */
+    record Evaluation(Map<ShardId, RowBatch> changes, CommitOutcome outcome, List<TableRead> reads) {}
+
     private static final int MAX_QUERY_COUNT = 10;
 
     private final SimulatedCluster cluster;
     private final SimulatedNode coordinator;
     private final List<ShardId> shards;
-    private final Evaluator evaluator;
+    private final int streamIndex;
+    private final Planner planner;
     private final RequestId requestId;
     private final ConflictPolicy policy;
+    private boolean usesCatalog = true;
 
-    /** @param shards those that the statement reads */
+    /** @param shards those that the statement reads. Their tables must be in the tenant's catalog */
+    SimulatedStatement(
+            SimulatedCluster cluster,
+            SimulatedNode coordinator,
+            List<ShardId> shards,
+            boolean mayInsertKeys,
+            RequestId requestId,
+            Planner planner) {
+        this.cluster = cluster;
+        this.coordinator = coordinator;
+        this.shards = shards;
+        this.streamIndex = cluster.homeStreams.applyAsInt(shards.getFirst());
+        this.planner = planner;
+        this.requestId = requestId;
+        this.policy = new ConflictPolicy(cluster.simulator.random.nextLong(), mayInsertKeys);
+    }
+
+    /** Creates a statement whose tables need not be in a catalog. */
     SimulatedStatement(
             SimulatedCluster cluster,
             SimulatedNode coordinator,
             List<ShardId> shards,
             boolean mayInsertKeys,
             Evaluator evaluator) {
-        this.cluster = cluster;
-        this.coordinator = coordinator;
-        this.shards = shards;
-        this.evaluator = evaluator;
-        this.requestId = coordinator.writer.createRequestId();
-        this.policy = new ConflictPolicy(cluster.simulator.random.nextLong(), mayInsertKeys);
+        this(
+                cluster,
+                coordinator,
+                shards,
+                mayInsertKeys,
+                coordinator.writer.createRequestId(),
+                (_, _, snapshot) -> createEvaluation(shards, evaluator.computeChanges(snapshot)));
+        usesCatalog = false;
+    }
+
+    /** Returns an evaluation that has read all keys of {@code shards}, and whose outcome is its row count. */
+    static Evaluation createEvaluation(List<ShardId> shards, Map<ShardId, RowBatch> changes) {
+        return new Evaluation(
+                Maps.filterValues(changes, rows -> rows.rowCount() > 0),
+                CommitOutcome.newBuilder()
+                        .setRowCount(changes.values().stream()
+                                .mapToLong(RowBatch::rowCount)
+                                .sum())
+                        .build(),
+                shards.stream().map(SimulatedStatement::createRead).toList());
+    }
+
+    static TableRead createRead(ShardId shard) {
+        return TableRead.newBuilder()
+                .setTableId(shard.getTableId())
+                .addShardIndexes(shard.getShardIndex())
+                .build();
     }
 
     /** Evaluates the statement until it has no conflict. Each evaluation takes {@code evaluationTime} after its query. */
     CompletableFuture<CommitOutcome> executeStatement(Duration evaluationTime) {
         return evaluateStatement(evaluationTime)
                 .thenCompose(this::commitRequest)
-                .exceptionallyCompose(error ->
-                        isConflict(error) ? executeStatement(evaluationTime) : CompletableFuture.failedFuture(error));
+                .exceptionallyCompose(error -> isConflict(error)
+                                || GrpcErrors.toMergepoolException(error).getReason() == ErrorReason.STALE_CATALOG
+                        ? executeStatement(evaluationTime)
+                        : CompletableFuture.failedFuture(error));
     }
 
     CompletableFuture<CommitRequest> evaluateStatement(Duration evaluationTime) {
-        long startNanos = cluster.simulator.loop.getNanoTime();
-        return runQuery(evaluationTime, startNanos, 1);
+        TenantCatalogs catalogs = coordinator.host.getCatalogs();
+        StreamCatalog replica = catalogs.getCatalog(streamIndex);
+        return (usesCatalog
+                                && shards.stream()
+                                        .anyMatch(shard ->
+                                                findTable(replica, shard).isEmpty())
+                        ? catalogs.readCatalog(streamIndex)
+                        : CompletableFuture.completedFuture(replica))
+                .thenCompose(catalog -> runQuery(catalog, evaluationTime, cluster.simulator.loop.getNanoTime(), 1));
     }
 
-    private CompletableFuture<CommitRequest> runQuery(Duration evaluationTime, long startNanos, int queryCount) {
+    private static Optional<TestTable> findTable(StreamCatalog catalog, ShardId shard) {
+        return catalog.listTenants().stream()
+                .flatMap(tenant -> tenant.findTable(shard.getTableId()).stream())
+                .findFirst()
+                .map(table -> new TestTable(TableSchema.fromMessage(table.getSchema())));
+    }
+
+    private CompletableFuture<CommitRequest> runQuery(
+            StreamCatalog catalog, Duration evaluationTime, long startNanos, int queryCount) {
         SimulatedQuery query = new SimulatedQuery(cluster, coordinator, /* hasDelays= */ false);
         return query.readShards(shards)
                 .thenApplyAsync(
-                        snapshot -> createRequest(query, evaluator.computeChanges(snapshot), startNanos),
+                        snapshot -> createRequest(
+                                catalog,
+                                query,
+                                planner.evaluatePlan(
+                                        shard -> findTable(catalog, shard).orElseThrow(),
+                                        query.getPosition(),
+                                        snapshot),
+                                startNanos),
                         task -> coordinator.process.schedule(evaluationTime, task))
                 .exceptionallyComposeAsync(
                         error -> queryCount < MAX_QUERY_COUNT
                                         && SimulatedClient.isRetriable(GrpcErrors.toMergepoolException(error))
-                                ? runQuery(evaluationTime, startNanos, queryCount + 1)
+                                ? runQuery(catalog, evaluationTime, startNanos, queryCount + 1)
                                 : CompletableFuture.failedFuture(error),
                         task -> coordinator.process.schedule(Duration.ofMillis(10L * queryCount), task));
     }
 
-    private CommitRequest createRequest(SimulatedQuery query, Map<ShardId, RowBatch> changes, long startNanos) {
-        Map<ShardId, byte[]> rowsByShard = new LinkedHashMap<>();
-        changes.forEach((shard, rows) -> rowsByShard.put(shard, BatchCodec.encode(rows)));
-        CommitRequest.Builder request = coordinator.writer.createRequest(rowsByShard, requestId).toBuilder();
+    private CommitRequest createRequest(
+            StreamCatalog catalog, SimulatedQuery query, Evaluation evaluation, long startNanos) {
+        CommitRequest.Builder request = CommitRequest.newBuilder()
+                .setRecord(coordinator.writer.createRecord(shards.getFirst(), requestId, 0).toBuilder()
+                        .setOutcome(evaluation.outcome()))
+                .addAllWrites(coordinator.writer.createWrites(
+                        Maps.transformValues(evaluation.changes(), BatchCodec::encode)));
+        if (usesCatalog) {
+            request.getCatalogPreconditionBuilder()
+                    .setCatalogVersion(catalog.getVersion())
+                    .addAllReadTableIds(Lists.transform(shards, ShardId::getTableId));
+        }
         if (policy.isAsOfSnapshot()) {
             cluster.simulator.recordEvent("statement as of snapshot", "");
             for (TableWrite.Builder write : request.getWritesBuilderList()) {
@@ -92,24 +180,21 @@ final class SimulatedStatement {
             }
         }
 
-        ReadSet.Builder reads = ReadSet.newBuilder().setPosition(query.getPosition());
-        shards.forEach(shard ->
-                reads.addTablesBuilder().setTableId(shard.getTableId()).addShardIndexes(shard.getShardIndex()));
-        Duration elapsedTime = Duration.ofNanos(cluster.simulator.loop.getNanoTime() - startNanos);
-        return request.setReadSet(policy.completeReadSet(reads.build(), elapsedTime))
+        ReadSet reads = ReadSet.newBuilder()
+                .setPosition(query.getPosition())
+                .addAllTables(evaluation.reads())
                 .build();
+        Duration elapsedTime = Duration.ofNanos(cluster.simulator.loop.getNanoTime() - startNanos);
+        return request.setReadSet(policy.completeReadSet(reads, elapsedTime)).build();
     }
 
     CompletableFuture<CommitOutcome> commitRequest(CommitRequest request) {
-        return coordinator
-                .host
-                .commitRecord(cluster.homeStreams.applyAsInt(shards.getFirst()), request, _ -> {})
-                .whenComplete((_, error) -> {
-                    if (error != null && isConflict(error)) {
-                        cluster.simulator.recordEvent("statement conflict", "");
-                        policy.recordConflict();
-                    }
-                });
+        return coordinator.host.commitRecord(streamIndex, request, _ -> {}).whenComplete((_, error) -> {
+            if (error != null && isConflict(error)) {
+                cluster.simulator.recordEvent("statement conflict", "");
+                policy.recordConflict();
+            }
+        });
     }
 
     static boolean isConflict(Throwable error) {

@@ -1,93 +1,99 @@
 package io.mergepool.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Throwables;
-import com.google.common.reflect.Reflection;
-import io.mergepool.common.ErrorCode;
-import io.mergepool.common.MergepoolException;
-import io.mergepool.format.key.KeyCodec;
-import io.mergepool.format.key.PartitionRanges;
-import io.mergepool.format.vector.Values;
-import io.mergepool.frontend.statement.PlannedUpdate;
-import io.mergepool.frontend.statement.ProducerPool;
-import io.mergepool.frontend.statement.SourceTables;
-import io.mergepool.frontend.statement.StatementStore;
-import io.mergepool.frontend.statement.UpdateExecution;
-import io.mergepool.frontend.statement.UpdateServices;
-import io.mergepool.memory.MemoryManager;
-import io.mergepool.protocol.PartitionRange;
+import com.google.common.collect.Maps;
+import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.protocol.CommitOutcome;
+import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.RequestId;
-import io.mergepool.query.QueryRunner;
-import io.mergepool.query.Session;
-import io.mergepool.query.SqlLimits;
-import io.mergepool.query.TableDefinition;
-import io.mergepool.query.value.Batches;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.protocol.TableRead;
+import io.mergepool.shard.HostContext;
 import io.mergepool.simulation.InvariantViolation.Invariant;
+import io.mergepool.simulation.StatementHistory.Change;
+import io.mergepool.simulation.StatementHistory.Snapshot;
 import io.mergepool.simulation.TestTable.Row;
-import java.time.Instant;
-import java.time.InstantSource;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.OptionalLong;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongPredicate;
-import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
- * The only writer of a table with several shards. Its statements read that table, so a second evaluation would differ, and
- * they run through the production {@link UpdateExecution} and its statement records on random nodes. Attempts overlap, and
- * those that time out keep running. The table may be dropped once and replaced by another of the same name.
+ * One tenant's overlapping statements, blind writes, table edits and queries on a few keys, through any node. A
+ * {@link StatementHistory} checks them. Attempts of one request overlap, and those that time out keep running.
  */
 final class StatementClient implements Client {
-    private record Request(ToLongFunction<SimulatedWarehouse> attempt, long rowCount, long tableId) {}
+    private enum StatementKind {
+        INSERT,
+        UPDATE,
+        DELETE
+    }
 
-    /** The fingerprint_offset of the statement record of a partition drop, with which the ledgers store its request. */
-    private static final long RECORDED_FINGERPRINT_OFFSET = 1L << 47;
-
-    private static final String TENANT_NAME = "tenant";
-    /** Day 0 is past the retention period. */
-    private static final int FIRST_RETAINED_ID = TestTable.IDS_PER_DAY;
-
-    private static final int RETAINED_DAY_COUNT = 3;
-    private static final int RETAINED_ID_COUNT = RETAINED_DAY_COUNT * TestTable.IDS_PER_DAY;
-    /** Few enough that a statement has one part on each shard, as the reference requires. */
-    private static final int MAX_SELECTED_ROW_COUNT = 6;
-
-    private static final QueryRunner NO_QUERIES = Reflection.newProxy(QueryRunner.class, (_, method, _) -> {
-        throw new UnsupportedOperationException("The simulation has no query engine: method=" + method);
-    });
+    private static final int MAX_PENDING_REQUEST_COUNT = 6;
+    private static final int DAY_COUNT = 3;
+    private static final int MAX_VERSION_LAG = 8;
 
     private final SimulatedCluster cluster;
     private final Simulator simulator;
     private final SimulatedProcess process;
-    private final List<List<ReferenceShard>> tables;
-    private final Map<Long, Row> expectedRows = new TreeMap<>();
-    private final List<Request> answeredRequests = new ArrayList<>();
-    private int tableIndex;
-    private long batchNumber;
-    private boolean isStopping;
-    private boolean isBusy;
+    private final List<ShardId> shards;
+    private final StatementHistory history;
+    private final List<Long> ids;
+    private final double statementProbability;
+    private final double dropProbability;
+    private final List<Runnable> repeats = new ArrayList<>();
+    /** By table id, with the columns whose addition is acknowledged. */
+    private final Map<Long, TestTable> tablesById = new HashMap<>();
 
-    /** @param tables the shards of each successive table, all with one writer */
-    StatementClient(SimulatedCluster cluster, List<List<ReferenceShard>> tables) {
+    private long requestCount;
+    private long changeCount;
+    private int pendingRequestCount;
+    private int pendingStatementCount;
+    private boolean isStopping;
+
+    /** @param shards all shards of the tenant, whose tables must be in its catalog */
+    StatementClient(SimulatedCluster cluster, LogChecker log, List<ShardId> shards) {
         this.cluster = cluster;
         this.simulator = cluster.simulator;
         this.process = new SimulatedProcess(simulator, "client");
-        this.tables = tables;
+        this.shards = shards;
+        this.history = new StatementHistory(simulator, cluster.table.schema().versioning() != null);
+        int usedIdsPerDay = simulator.drawElement(List.of(1, 3, 8));
+        this.ids = LongStream.range(0, DAY_COUNT * TestTable.IDS_PER_DAY)
+                .filter(id -> id % TestTable.IDS_PER_DAY < usedIdsPerDay)
+                .boxed()
+                .toList();
+        this.statementProbability = simulator.drawElement(List.of(0.05, 0.2, 0.4));
+        this.dropProbability = simulator.drawElement(List.of(0.0, 0.02, 0.06));
+        log.setSlotHandler(history::handleCommittedSlot);
     }
 
     @Override
     public void scheduleRequest() {
-        isBusy = false;
-        process.schedule(simulator.drawMillis(0, simulator.drawBoolean(0.8) ? 10 : 1500), this::startRequest);
+        process.schedule(simulator.drawMillis(0, simulator.drawBoolean(0.85) ? 60 : 1000), () -> {
+            if (!isStopping) {
+                startRequest();
+                scheduleRequest();
+            }
+        });
     }
 
     @Override
@@ -97,264 +103,256 @@ final class StatementClient implements Client {
 
     @Override
     public boolean isBusy() {
-        return isBusy;
+        return pendingRequestCount > 0;
     }
 
-    private List<ReferenceShard> getShards() {
-        return tables.get(tableIndex);
-    }
-
-    private TableDefinition getTable() {
-        return new TableDefinition(
-                TENANT_NAME,
-                "table",
-                getShards().getFirst().id.getTableId(),
-                cluster.table.schema(),
-                getShards().size());
-    }
-
-    private RequestId createRequestId() {
-        return RequestId.newBuilder()
-                .setProducerId("statements")
-                .setBatchNumber(++batchNumber)
-                .build();
+    @Override
+    public void checkFinalState() {
+        simulator.waitForResult(repeatCall(() -> sendQuery(shards), _ -> {}));
+        simulator.waitUntil(
+                history::areAcknowledgedRecordsLogged,
+                Duration.ofMinutes(2),
+                () -> "the committed slots have every acknowledged record");
+        history.checkHistory();
     }
 
     private void startRequest() {
-        if (isStopping) {
-            return;
-        }
-        isBusy = true;
-        boolean isPartitioned = cluster.table.schema().partitionColumnIndex().isPresent();
-        double choice = simulator.random.nextDouble();
-        if (choice < 0.1 && !answeredRequests.isEmpty()) {
-            sendRequest(simulator.drawElement(answeredRequests), this::scheduleRequest);
-        } else if (choice < 0.14 && tableIndex + 1 < tables.size()) {
-            getShards().forEach(ReferenceShard::beginDrop);
-            replaceDroppedTable();
-        } else if (choice < 0.17) {
-            sendPartitionDrop(PartitionRange.getDefaultInstance(), _ -> true);
-        } else if (choice < 0.25 && isPartitioned) {
-            long day = simulator.random.nextLong(1, RETAINED_DAY_COUNT + 1);
-            sendPartitionDrop(
-                    new PartitionRanges(cluster.table.schema()).selectValue(Values.createScalar(day)),
-                    id -> id / TestTable.IDS_PER_DAY == day);
-        } else if (choice < 0.33 && isPartitioned) {
-            sendExpiredRow();
-        } else if (choice < 0.7) {
-            sendInsert(FIRST_RETAINED_ID + simulator.random.nextLong(RETAINED_ID_COUNT), this::confirmWrite);
+        if (simulator.drawBoolean(0.05) && !repeats.isEmpty()) {
+            simulator.drawElement(repeats).run();
+        } else if (simulator.drawBoolean(0.2) || pendingRequestCount == MAX_PENDING_REQUEST_COUNT) {
+            var _ = sendQuery(drawSubset(shards));
+        } else if (simulator.drawBoolean(dropProbability)) {
+            sendPartitionDrop(simulator.drawElement(shards));
+        } else if (simulator.drawBoolean(0.02)) {
+            sendAddedColumn(simulator.drawElement(shards));
+        } else if (simulator.drawBoolean(statementProbability)
+                && pendingStatementCount < MAX_PENDING_REQUEST_COUNT / 2) {
+            sendStatement();
         } else {
-            sendMutation(simulator.drawBoolean(0.3));
+            sendBlindWrite();
         }
     }
 
-    private void replaceDroppedTable() {
-        if (getShards().stream().allMatch(ReferenceShard::isDropped)) {
-            simulator.recordEvent("table replaced", "");
-            tableIndex++;
-            expectedRows.clear();
-            scheduleRequest();
-        } else {
-            process.schedule(simulator.drawMillis(10, 50), this::replaceDroppedTable);
-        }
+    private <T> List<T> drawSubset(List<T> elements) {
+        List<T> shuffledElements = new ArrayList<>(elements);
+        Collections.shuffle(shuffledElements, simulator.random);
+        int maxCount = simulator.drawBoolean(0.7) ? Math.min(2, elements.size()) : elements.size();
+        return shuffledElements.subList(0, simulator.random.nextInt(maxCount) + 1);
     }
 
-    /** SELECT * FROM table ORDER BY value, id LIMIT 6 */
-    private static List<Map.Entry<Long, Row>> selectRows(Map<Long, Row> rows) {
-        return rows.entrySet().stream()
-                .sorted(Comparator.comparingLong(entry -> entry.getValue().value()))
-                .limit(MAX_SELECTED_ROW_COUNT)
-                .map(Map.Entry::copyOf)
-                .toList();
+    private TestTable getTable(ShardId shard) {
+        return tablesById.getOrDefault(shard.getTableId(), cluster.table);
     }
 
-    /** Inserts the selected rows under other ids, and one row with {@code constantId}. */
-    private void sendInsert(long constantId, Runnable continuation) {
-        long offset = simulator.random.nextLong(RETAINED_ID_COUNT);
-        Row constantRow = new Row(simulator.random.nextLong(1000), 0);
-        Function<Map<Long, Row>, List<Map.Entry<Long, Optional<Row>>>> query = rows -> {
-            Map<Long, Optional<Row>> changes = new TreeMap<>(Map.of(constantId, Optional.of(constantRow)));
-            selectRows(rows)
-                    .forEach(entry -> changes.put(
-                            FIRST_RETAINED_ID + (entry.getKey() + offset) % RETAINED_ID_COUNT,
-                            Optional.of(entry.getValue().incrementValue())));
-            return List.copyOf(changes.entrySet());
-        };
-        List<Map.Entry<Long, Optional<Row>>> changes = query.apply(expectedRows);
-        beginWrite(changes);
-        sendStatement(
-                createRequestId(),
-                (warehouse, table) -> new PlannedUpdate.Insert(
-                        table,
-                        false,
-                        true,
-                        () -> Batches.createIterator(
-                                List.of(cluster.table.createBatch(query.apply(warehouse.readRows(table)))))),
-                changes.size(),
-                continuation);
+    /** Values rise with time and often tie. Counters are unique. */
+    private Row drawRow(TestTable table) {
+        return new Row(
+                (long) table.countAddedColumns() * TestTable.VALUES_PER_WIDTH
+                        + requestCount / 4
+                        + simulator.random.nextInt(MAX_VERSION_LAG),
+                ++changeCount);
     }
 
-    private void sendMutation(boolean isDelete) {
-        List<Map.Entry<Long, Optional<Row>>> changes = selectRows(expectedRows).stream()
-                .map(entry -> Map.entry(
-                        entry.getKey(),
-                        Optional.of(entry.getValue().incrementValue()).filter(_ -> !isDelete)))
-                .toList();
-        beginWrite(changes);
-        sendStatement(
-                createRequestId(),
-                (warehouse, table) -> new PlannedUpdate.Mutation(
-                        table,
-                        true,
-                        OptionalInt.empty(),
-                        SourceTables.NONE,
-                        parts -> parts.accept(SimulatedWarehouse.encodeMutation(
-                                isDelete,
-                                selectRows(warehouse.readRows(table)).stream()
-                                        .map(Map.Entry::getKey)
-                                        .toList()))),
-                changes.size(),
-                this::confirmWrite);
+    private static RowBatch createBatch(TestTable table, List<Change> changes) {
+        return table.createBatch(
+                changes.stream()
+                        .map(change ->
+                                Map.entry(change.id(), Optional.of(change.row()).filter(_ -> !change.isTombstone())))
+                        .toList(),
+                index -> changes.get(index).row().value());
     }
 
-    private void sendPartitionDrop(PartitionRange range, LongPredicate isDroppedId) {
-        sendStatement(
-                beginPartitionDrop(isDroppedId, RECORDED_FINGERPRINT_OFFSET),
-                (_, table) -> new PlannedUpdate.DropPartitions(table, range),
-                0,
-                this::confirmWrite);
-    }
-
-    /** The reference expects the removal at once, because a delayed check may apply it before the INSERT returns. */
-    private void sendExpiredRow() {
-        CompletableFuture<Void> insertion = new CompletableFuture<>();
-        sendInsert(simulator.random.nextLong(FIRST_RETAINED_ID), () -> insertion.complete(null));
-        PartitionRange range = new PartitionRanges(cluster.table.schema()).selectValuesBelow(Values.createScalar(1L));
-        RequestId requestId = beginPartitionDrop(id -> id < FIRST_RETAINED_ID, 0);
-        TableDefinition table = getTable();
-        ToLongFunction<SimulatedWarehouse> attempt = warehouse -> {
-            warehouse.dropExpiredRows(table, range, requestId);
-            return 0;
-        };
-        var _ = insertion.thenRun(() -> sendRequest(new Request(attempt, 0, table.tableId()), () -> {
-            simulator.recordEvent("retention enforced", "");
-            confirmWrite();
-        }));
-    }
-
-    private RequestId beginPartitionDrop(LongPredicate isDroppedId, long fingerprintOffset) {
-        RequestId requestId = createRequestId();
-        beginWrite(LongStream.range(0, FIRST_RETAINED_ID + RETAINED_ID_COUNT)
-                .filter(isDroppedId)
-                .mapToObj(id -> Map.entry(id, Optional.<Row>empty()))
-                .toList());
-        RequestId ledgerId = requestId.toBuilder()
-                .setFingerprint(requestId.getFingerprint() + fingerprintOffset)
+    private static RequestId createRequestId(long requestNumber) {
+        return RequestId.newBuilder()
+                .setProducerId("statements")
+                .setBatchNumber(requestNumber)
                 .build();
-        getShards().forEach(shard -> cluster.bucketChecker.expectPartitionDrop(shard.id, ledgerId, isDroppedId::test));
-        return requestId;
     }
 
-    private void beginWrite(List<Map.Entry<Long, Optional<Row>>> changes) {
-        TestTable.applyChanges(expectedRows, changes);
-        int[] shardIndexes = new KeyCodec(cluster.table.schema())
-                .computeShardIndexes(
-                        cluster.table.createBatch(changes), getShards().size());
-        for (ReferenceShard shard : getShards()) {
-            shard.beginWrite(
-                    0,
-                    IntStream.range(0, changes.size())
-                            .filter(index -> shardIndexes[index] == shard.id.getShardIndex())
-                            .mapToObj(changes::get)
-                            .toList());
+    private void sendBlindWrite() {
+        long requestNumber = ++requestCount;
+        Map<ShardId, List<Change>> changesByShard = new LinkedHashMap<>();
+        Map<ShardId, byte[]> rowsByShard = new LinkedHashMap<>();
+        for (ShardId shard : drawSubset(shards)) {
+            List<Change> changes = drawSubset(ids).stream()
+                    .map(id -> new Change(id, drawRow(getTable(shard)), simulator.drawBoolean(0.25)))
+                    .toList();
+            changesByShard.put(shard, changes);
+            rowsByShard.put(shard, BatchCodec.encode(createBatch(getTable(shard), changes)));
         }
+        sendRecord(
+                requestNumber,
+                history.addWrite(requestNumber, changesByShard),
+                node -> node.writer.createRequest(rowsByShard, createRequestId(requestNumber)).toBuilder(),
+                () -> {});
     }
 
-    private void confirmWrite() {
-        getShards().forEach(shard -> shard.confirmWrite(0));
-        scheduleRequest();
+    private void sendPartitionDrop(ShardId shard) {
+        long requestNumber = ++requestCount;
+        OptionalLong day = cluster.table.schema().partitionColumnIndex().isPresent() && simulator.drawBoolean(0.7)
+                ? OptionalLong.of(simulator.random.nextLong(DAY_COUNT))
+                : OptionalLong.empty();
+        sendRecord(
+                requestNumber,
+                history.addPartitionDrop(requestNumber, shard.getTableId(), day),
+                node -> node.editor.createPartitionDrop(shard, day, createRequestId(requestNumber)),
+                () -> simulator.recordEvent(day.isEmpty() ? "table truncated" : "partition dropped", ""));
     }
 
-    private void sendStatement(
-            RequestId requestId,
-            BiFunction<SimulatedWarehouse, TableDefinition, PlannedUpdate> planner,
-            long rowCount,
-            Runnable continuation) {
-        Request request = new Request(
-                warehouse -> executeStatement(warehouse, requestId, planner),
-                rowCount,
-                getTable().tableId());
-        sendRequest(request, () -> {
-            answeredRequests.add(request);
-            simulator.recordEvent("statement acknowledged", "");
-            continuation.run();
+    private void sendAddedColumn(ShardId shard) {
+        long requestNumber = ++requestCount;
+        TestTable extendedTable = getTable(shard).addColumn();
+        sendRecord(
+                requestNumber,
+                history.addWrite(requestNumber, Map.of()),
+                node -> node.editor.createColumnAddition(shard, extendedTable, createRequestId(requestNumber)),
+                () -> tablesById.merge(
+                        shard.getTableId(),
+                        extendedTable,
+                        BinaryOperator.maxBy(Comparator.comparingInt(TestTable::countAddedColumns))));
+    }
+
+    private void sendRecord(
+            long requestNumber,
+            CommitOutcome outcome,
+            Function<SimulatedNode, CommitRequest.Builder> requestFactory,
+            Runnable acknowledgementHandler) {
+        sendRequest(
+                requestNumber,
+                node -> {
+                    CommitRequest.Builder request = requestFactory.apply(node);
+                    request.getRecordBuilder().setOutcome(outcome);
+                    return node.editor.commitRequest(shards.getFirst(), request);
+                },
+                acknowledgementHandler);
+    }
+
+    /** An UPDATE or DELETE reads its targets. An INSERT may read only other shards. Some read only a few keys. */
+    private void sendStatement() {
+        long requestNumber = ++requestCount;
+        StatementKind kind = simulator.drawElement(List.of(StatementKind.values()));
+        List<ShardId> targets = drawSubset(shards);
+        Set<ShardId> readShards = new LinkedHashSet<>(kind == StatementKind.INSERT ? List.of() : targets);
+        if (readShards.isEmpty() || simulator.drawBoolean(0.5)) {
+            readShards.addAll(drawSubset(shards));
+        }
+        boolean readsByKey = simulator.drawBoolean(0.3);
+        List<Long> readIds = readsByKey ? drawSubset(ids) : ids;
+        List<ShardId> queriedShards =
+                Stream.concat(targets.stream(), readShards.stream()).distinct().toList();
+        Duration evaluationTime = simulator.drawMillis(0, simulator.drawElement(List.of(0, 0, 300, 2000)));
+        pendingStatementCount++;
+        sendRequest(
+                requestNumber,
+                node -> {
+                    Consumer<Snapshot> queryHandler = history.beginQuery();
+                    SimulatedStatement.Planner planner = (tables, position, rowsByShard) -> {
+                        Snapshot snapshot = new Snapshot(position, rowsByShard);
+                        queryHandler.accept(snapshot);
+                        Map<ShardId, List<Change>> changes = new LinkedHashMap<>();
+                        targets.forEach(shard -> changes.put(
+                                shard, drawChanges(kind, tables.apply(shard), rowsByShard.get(shard), readIds)));
+                        changes.values().removeIf(List::isEmpty);
+                        return new SimulatedStatement.Evaluation(
+                                Maps.transformEntries(changes, (shard, rows) -> createBatch(tables.apply(shard), rows)),
+                                history.addStatement(
+                                        requestNumber,
+                                        snapshot,
+                                        (shard, id) -> readShards.contains(shard) && readIds.contains(id),
+                                        changes),
+                                listReads(readShards, readsByKey ? readIds : List.of()));
+                    };
+                    return new SimulatedStatement(
+                                    cluster,
+                                    node,
+                                    queriedShards,
+                                    kind == StatementKind.INSERT,
+                                    createRequestId(requestNumber),
+                                    planner)
+                            .executeStatement(evaluationTime);
+                },
+                () -> {
+                    pendingStatementCount--;
+                    simulator.recordEvent("statement acknowledged", "");
+                });
+    }
+
+    /** An UPDATE keeps the value or raises it, and so copies the added columns of the row that it has read. */
+    private List<Change> drawChanges(StatementKind kind, TestTable table, Map<Long, Row> rows, List<Long> readIds) {
+        if (kind == StatementKind.INSERT) {
+            return drawSubset(ids).stream()
+                    .map(id -> new Change(id, drawRow(table), false))
+                    .toList();
+        }
+        return readIds.stream()
+                .filter(id -> rows.containsKey(id) && simulator.drawBoolean(kind == StatementKind.DELETE ? 0.4 : 0.8))
+                .map(id -> {
+                    long value = requireNonNull(rows.get(id)).value();
+                    return kind == StatementKind.DELETE
+                            ? new Change(id, new Row(value, 0), true)
+                            : new Change(id, new Row(value + simulator.random.nextInt(3), ++changeCount), false);
+                })
+                .toList();
+    }
+
+    /** @param readIds empty for all keys */
+    private List<TableRead> listReads(Set<ShardId> readShards, List<Long> readIds) {
+        List<Long> keyHashes =
+                readIds.stream().map(cluster.table::computeKeyHash).toList();
+        return readShards.stream()
+                .map(shard -> SimulatedStatement.createRead(shard).toBuilder()
+                        .addAllKeyHashes(keyHashes)
+                        .build())
+                .toList();
+    }
+
+    private void sendRequest(
+            long requestNumber,
+            Function<SimulatedNode, CompletableFuture<CommitOutcome>> attempt,
+            Runnable acknowledgementHandler) {
+        Supplier<CompletableFuture<CommitOutcome>> call = () -> cluster.callAnyNode(
+                process,
+                node -> attempt.apply(node).whenComplete((outcome, error) -> {
+                    if (error == null) {
+                        simulator.runCheck(() -> history.confirmOutcome(requestNumber, outcome));
+                    } else {
+                        checkError(node, HostContext.unwrapError(error));
+                    }
+                }));
+        repeats.add(() -> {
+            var _ = call.get();
+        });
+        if (simulator.drawBoolean(0.1)) {
+            process.schedule(simulator.drawMillis(0, 50), repeats.getLast());
+        }
+        pendingRequestCount++;
+        var _ = repeatCall(call, _ -> {
+            pendingRequestCount--;
+            acknowledgementHandler.run();
         });
     }
 
-    private long executeStatement(
-            SimulatedWarehouse warehouse,
-            RequestId requestId,
-            BiFunction<SimulatedWarehouse, TableDefinition, PlannedUpdate> planner) {
-        Coroutine coroutine = warehouse.coroutine();
-        StatementStore store = new StatementStore(
-                coroutine.createBlockingStore(
-                        cluster.bucket.createClient(coroutine.process),
-                        () -> cluster.simulator.drawElement(List.of(true, false))),
-                SimulatedCluster.STATEMENT_PREFIX + "records/",
-                // Expiry times decide which requests are sent, so the system clock would make the trace
-                // nondeterministic.
-                InstantSource.fixed(Instant.EPOCH));
-        Session session = new Session(
-                warehouse,
-                NO_QUERIES,
-                SqlLimits.createDefault(),
-                MemoryManager.createUnlimited(),
-                TENANT_NAME,
-                () -> false);
-        return new UpdateExecution(
-                        session,
-                        new UpdateServices(store, new ProducerPool()),
-                        requestId,
-                        OptionalLong.empty(),
-                        () -> CompletableFuture.completedFuture(null),
-                        _ -> planner.apply(warehouse, getTable()))
-                .executeUpdate();
+    private <T> CompletableFuture<Void> repeatCall(Supplier<CompletableFuture<T>> call, Consumer<T> resultHandler) {
+        return call.get()
+                .thenAccept(resultHandler)
+                .exceptionallyComposeAsync(
+                        _ -> repeatCall(call, resultHandler),
+                        task -> process.schedule(simulator.drawMillis(20, 500), task));
     }
 
-    private CompletableFuture<Long> sendAttempt(Request request) {
-        SimulatedNode node = simulator.drawElement(List.copyOf(cluster.getNodes()));
-        return cluster.network.callServer(
-                process,
-                node.process,
-                () -> Coroutine.startCoroutine(
-                        node.process,
-                        coroutine -> request.attempt()
-                                .applyAsLong(new SimulatedWarehouse(cluster, coroutine, this::getTable))));
+    private void checkError(SimulatedNode node, Throwable error) {
+        simulator.checkInvariant(
+                SimulatedClient.isExpectedError(cluster, shards.getFirst(), error) || !node.isProtected(),
+                Invariant.NO_UNEXPECTED_ERROR,
+                () -> Throwables.getStackTraceAsString(error));
     }
 
-    /** Repeats {@code request} until it succeeds, or until it fails with NOT_FOUND because its table is replaced. */
-    private void sendRequest(Request request, Runnable continuation) {
-        if (simulator.drawBoolean(0.3)) {
-            var _ = sendAttempt(request);
-        }
-        var _ = sendAttempt(request).whenComplete((rowCount, error) -> {
-            boolean isReplaced = request.tableId() != getTable().tableId();
-            if (error == null) {
-                simulator.checkInvariant(
-                        rowCount == request.rowCount(),
-                        Invariant.ANSWERS_EQUAL_REFERENCE,
-                        () -> "a statement changed %d rows, expected %d".formatted(rowCount, request.rowCount()));
-                process.execute(continuation);
-            } else if (isReplaced && MergepoolException.hasCode(error, ErrorCode.NOT_FOUND)) {
-                process.execute(continuation);
-            } else {
-                simulator.checkInvariant(
-                        SimulatedClient.isRetriable(error),
-                        Invariant.NO_UNEXPECTED_ERROR,
-                        () -> Throwables.getStackTraceAsString(error));
-                simulator.recordEvent("statement attempt failed", "");
-                process.schedule(simulator.drawMillis(20, 500), () -> sendRequest(request, continuation));
-            }
+    private CompletableFuture<Void> sendQuery(List<ShardId> queriedShards) {
+        return cluster.callAnyNode(process, node -> {
+            Consumer<Snapshot> queryHandler = history.beginQuery();
+            SimulatedQuery query = new SimulatedQuery(cluster, node);
+            return query.readShards(queriedShards)
+                    .thenAccept(rowsByShard -> queryHandler.accept(new Snapshot(query.getPosition(), rowsByShard)));
         });
     }
 }

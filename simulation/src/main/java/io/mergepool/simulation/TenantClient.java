@@ -1,5 +1,7 @@
 package io.mergepool.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Throwables;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -210,14 +212,15 @@ final class TenantClient implements Client {
         });
     }
 
-    /** Closes the shard for a while, and rewrites rows with their own values: a lost update would revert or revive them. */
+    /** Rewrites rows with their own values: a lost update would revert or revive them. */
     private void sendStatement(ShardId shard) {
-        for (SimulatedNode owner : cluster.findClaimants(shard)) {
-            var _ = cluster.network.callServer(
-                    process,
-                    owner.process,
-                    () -> owner.host.mutate(
-                            shard, cluster.table.createMutation(id -> id < HOT_ID_COUNT, Optional::of), false, null));
-        }
+        SimulatedStatement.Evaluator evaluator = snapshot -> Map.of(
+                shard,
+                cluster.table.createBatch(requireNonNull(snapshot.get(shard)).entrySet().stream()
+                        .filter(row -> row.getKey() < HOT_ID_COUNT)
+                        .map(row -> Map.entry(row.getKey(), Optional.of(row.getValue())))
+                        .toList()));
+        var _ = callAnyNode(node -> new SimulatedStatement(cluster, node, List.of(shard), false, evaluator)
+                .executeStatement(simulator.drawMillis(0, 100)));
     }
 }

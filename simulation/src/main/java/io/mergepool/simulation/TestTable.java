@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
+import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatchBuilder;
@@ -12,10 +13,12 @@ import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.protocol.SchemaMessage;
+import io.mergepool.shard.wal.CommitMessages;
 import io.mergepool.simulation.InvariantViolation.Invariant;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.scan.RowMutation;
 import io.mergepool.storage.scan.Scans;
+import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
@@ -78,6 +82,21 @@ record TestTable(TableSchema schema) {
                 .setColumnIndex(VALUE_INDEX)
                 .setTombstoneRetentionSeconds(tombstoneRetention.toSeconds());
         return new TestTable(TableSchema.fromMessage(message.build()));
+    }
+
+    /** @param day empty for all days */
+    static boolean isInDay(long id, OptionalLong day) {
+        return day.isEmpty() || id / IDS_PER_DAY == day.getAsLong();
+    }
+
+    long computeKeyHash(long id) {
+        byte[] row = BatchCodec.encode(createBatch(List.of(Map.entry(id, Optional.empty()))));
+        return CommitMessages.createBatches(schema, Map.of(0, row))
+                .getFirst()
+                .getKeyHashes()
+                .asReadOnlyByteBuffer()
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .getLong();
     }
 
     int countAddedColumns() {
@@ -181,6 +200,18 @@ record TestTable(TableSchema schema) {
                     Invariant.ANSWERS_EQUAL_REFERENCE,
                     () -> "row " + row + " has a wrong value in an added column");
         }
+    }
+
+    /** Returns the result of {@code change} for each row whose id matches. A tombstone has the version of its row. */
+    RowBatch changeRows(Map<Long, Row> rows, Predicate<Long> idFilter, Function<Row, Optional<Row>> change) {
+        List<Map.Entry<Long, Row>> matches = rows.entrySet().stream()
+                .filter(row -> idFilter.test(row.getKey()))
+                .toList();
+        return createBatch(
+                matches.stream()
+                        .map(row -> Map.entry(row.getKey(), change.apply(row.getValue())))
+                        .toList(),
+                index -> matches.get(index).getValue().value());
     }
 
     /** Returns a statement that replaces each row whose id matches with the result of {@code change}. */

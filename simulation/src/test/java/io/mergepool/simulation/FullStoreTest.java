@@ -11,13 +11,11 @@ import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
-import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.ledger.RequestOutcome;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.simulation.SimulatedBucket.Fault;
-import io.mergepool.simulation.SimulatedBucket.Operation;
 import io.mergepool.storage.scan.RowMutation;
 import io.mergepool.store.TransferClass;
 import io.mergepool.testsupport.DetectsRemoval;
@@ -26,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
@@ -148,6 +147,7 @@ class FullStoreTest {
 
     @Test
     void learnsRefusalFromLeaderOnAnotherNodeAndStillTruncates() {
+        script.createTable();
         script.upsertRows(1, 1);
         script.compactFully();
         script.createShard(SHARD.toBuilder().setTableId(2).build(), "tenant");
@@ -166,8 +166,7 @@ class FullStoreTest {
         assertThat(listSlotKeys()).isSubsetOf(earlierSlotKeys);
         assertThatThrownBy(() -> script.simulator.waitForResult(script.owner.host.mutate(SHARD, mutation, false, null)))
                 .hasMessageContaining("The object store refuses writes");
-        script.cluster.bucket.removeListener(script.cluster.bucketChecker);
-        assertThat(tryTruncate()).isNull();
+        script.dropPartitions(OptionalLong.empty());
         assertThat(script.queryRows()).isEmpty();
     }
 
@@ -189,12 +188,11 @@ class FullStoreTest {
     @ExpectedFailure("Each truncation logs a claim in the reserve, and the checkpoint of 150 shards does not fit in it")
     void startsNodeAfterManyTruncations() {
         IntStream.range(0, 150).forEach(index -> script.createShard(createOtherShardId(index), "tenant"));
-        script.cluster.bucket.removeListener(script.cluster.bucketChecker);
+        script.createTable();
         limitControlObjects(50);
 
         for (int batchNumber = 1; batchNumber <= 100; batchNumber++) {
-            var _ = script.owner.host.dropPartitions(
-                    SHARD, PartitionRange.getDefaultInstance(), ScriptedCluster.createRequestId("p", batchNumber));
+            var _ = script.commitPartitionDrop(OptionalLong.empty(), ScriptedCluster.createRequestId("p", batchNumber));
             script.simulator.advanceTime(Duration.ofSeconds(1));
         }
 
@@ -229,17 +227,18 @@ class FullStoreTest {
         assertNodeStarts();
     }
 
-    @Test
-    void refusesTruncationAndKeepsServing() {
-        script.upsertRows(1, 1);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void dropsPartitionsAndKeepsServing(boolean isTruncation) {
+        script.upsertRows(1, 1, 17);
         script.compactFully();
-        script.upsertRows(2, 2);
+        script.createTable();
         refuseDeltaFiles();
-
-        assertThat(tryTruncate()).hasMessageContaining("does not serve");
-        script.simulator.advanceTime(Duration.ofSeconds(1));
+        script.upsertRows(2, 2, 18);
+        script.simulator.advanceTime(Duration.ofSeconds(10));
         long epoch = script.getManifest().getEpoch();
-        assertThat(tryTruncate()).hasMessageContaining("the object store refuses writes");
+
+        script.dropPartitions(isTruncation ? OptionalLong.empty() : OptionalLong.of(0));
 
         assertThat(script.getManifest().getEpoch()).isEqualTo(epoch);
         assertThat(script.queryRows()).isEqualTo(script.expectedRows);
@@ -247,21 +246,18 @@ class FullStoreTest {
     }
 
     @Test
-    void servesAgainAfterTruncationThatWaitsForUnstorableWrite() {
+    @ExpectedFailure("The flush of the truncation waits for the refused upload of truncated rows")
+    void deletesTruncatedFilesAlthoughAFlushIsRefused() {
         script.upsertRows(1, 1);
-        script.cluster.bucket.setFaultScript(request ->
-                request.operation() == Operation.PUT && request.key().contains("/slots/") ? Fault.HOLD : Fault.NONE);
-        CompletableFuture<?> write = script.logEmptyStatement(1);
-        script.waitUntil(() -> script.cluster.bucket.getHeldRequestCount() > 0);
-        script.simulator.advanceTime(Duration.ofSeconds(2));
-        CompletableFuture<Void> truncation = script.owner.host.dropPartitions(
-                SHARD, PartitionRange.getDefaultInstance(), ScriptedCluster.createRequestId("p", 1));
+        script.compactFully();
+        script.createTable();
+        refuseDeltaFiles();
+        script.upsertRows(2, 2);
+        script.simulator.advanceTime(Duration.ofSeconds(10));
 
-        script.waitUntil(write::isCompletedExceptionally);
-        script.cluster.bucket.releaseHeldRequests();
+        script.dropPartitions(OptionalLong.empty());
 
-        script.waitUntil(truncation::isCompletedExceptionally);
-        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
+        script.waitUntil(() -> script.listStoredFiles().isEmpty());
     }
 
     @Test
@@ -315,13 +311,16 @@ class FullStoreTest {
     @ValueSource(booleans = {false, true})
     void reportsRollbackOfFlushOrTruncationInFullStore(boolean isTruncation) {
         String manifestKey = BucketLayout.getManifestKey(SHARD);
+        script.createTable();
         stopOwnerAndDeleteVersionRecord();
         refuseObjectsOutsideReserve();
         script.acquireOnNewNode("second");
         byte[] earlierManifest = script.cluster.bucket.readObject(manifestKey).orElseThrow();
         if (isTruncation) {
+            script.dropPartitions(OptionalLong.empty());
+            script.waitUntil(() -> script.getLiveNames().isEmpty());
+            script.simulator.advanceTime(Duration.ofSeconds(1));
             script.cluster.bucket.removeListener(script.cluster.bucketChecker);
-            assertThat(tryTruncate()).isNull();
         } else {
             script.upsertRows(1, 2);
             script.requestCompaction(false);
@@ -374,12 +373,5 @@ class FullStoreTest {
 
     private void refuseDeltaFiles() {
         script.cluster.bucket.setFaultScript(request -> request.key().endsWith(".delta") ? Fault.REFUSE : Fault.NONE);
-    }
-
-    private Throwable tryTruncate() {
-        return script.simulator.waitForResult(script.owner
-                .host
-                .dropPartitions(SHARD, PartitionRange.getDefaultInstance(), ScriptedCluster.createRequestId("p", 1))
-                .handle((_, error) -> error));
     }
 }

@@ -3,10 +3,7 @@ package io.mergepool.simulation;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.ShardId;
-import io.mergepool.simulation.SimulatedBucket.Fault;
-import io.mergepool.simulation.SimulatedBucket.Operation;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,26 +21,6 @@ class IsolatedNodeTest {
         script.createShard(ShardId.newBuilder().setTableId(1).setShardIndex(1).build(), "tenant");
         simulator.waitForResult(leader.host.releaseShard(SHARD));
         script.acquireOnNewNode("second");
-    }
-
-    @Test
-    void releasesShardWhoseTruncationWaitsForWrite() {
-        script.cluster.bucket.setFaultScript(request ->
-                request.operation() == Operation.PUT && request.key().contains("/slots/") ? Fault.HOLD : Fault.NONE);
-        var _ = script.logEmptyStatement(1);
-        simulator.advanceTime(Duration.ofSeconds(2));
-        CompletableFuture<Void> truncation = script.owner.host.dropPartitions(
-                SHARD, PartitionRange.getDefaultInstance(), ScriptedCluster.createRequestId("p", 1));
-        script.waitUntil(() -> script.owner.host.getOwnedShards().isEmpty());
-
-        isolateOwner();
-        script.cluster.bucket.releaseHeldRequests();
-
-        script.waitUntil(truncation::isCompletedExceptionally);
-        script.waitUntil(() -> script.getManifest().getOwnerId().isEmpty());
-        simulator.waitForResult(leader.acquireShard(SHARD));
-        script.owner = leader;
-        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
     }
 
     @Test

@@ -12,7 +12,6 @@ import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.protocol.LogSlot;
-import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StreamRecord;
 import io.mergepool.protocol.WalObject;
@@ -29,6 +28,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -464,9 +464,9 @@ class LogDamageTest {
     void reportsManifestFromBeforeTruncation() {
         flushTwice();
         byte[] earlierManifest = bucket.readObject(MANIFEST_KEY).orElseThrow();
+        script.dropPartitions(OptionalLong.empty());
+        simulator.advanceTime(ScriptedCluster.COLLECTION_DURATION);
         bucket.removeListener(script.cluster.bucketChecker);
-        simulator.waitForResult(script.owner.host.dropPartitions(
-                SHARD, PartitionRange.getDefaultInstance(), ScriptedCluster.createRequestId("producer", 1)));
         script.owner.process.kill();
         script.putObject(MANIFEST_KEY, earlierManifest);
 

@@ -3,23 +3,20 @@ package io.mergepool.simulation;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergepool.format.key.PartitionRanges;
-import io.mergepool.format.vector.Values;
-import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.storage.ShardSnapshot;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PartitionDropTest {
+    private static final OptionalLong FIRST_DAY = OptionalLong.of(0);
+
     private final ScriptedCluster script = new ScriptedCluster();
-    private final PartitionRange firstDay =
-            new PartitionRanges(script.cluster.table.schema()).selectValue(Values.createScalar(0));
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -29,12 +26,14 @@ class PartitionDropTest {
         script.upsertRows(2, 2, 3, 18, 19);
         ScriptedCluster.Attempt attempt = script.beginDeltaMerge().uploadOutputs();
         script.upsertRows(3, 4, 20);
-        PartitionRange range = isTruncation ? PartitionRange.getDefaultInstance() : firstDay;
-        expectDrop(id -> isTruncation || id < TestTable.IDS_PER_DAY);
+        OptionalLong day = isTruncation ? OptionalLong.empty() : FIRST_DAY;
+        RequestId requestId = ScriptedCluster.createRequestId("p", 1);
+        script.createTable();
+        script.expectedRows.keySet().removeIf(id -> TestTable.isInDay(id, day));
 
-        dropPartitions(range);
+        script.simulator.waitForResult(script.commitPartitionDrop(day, requestId));
         script.upsertRows(4, 2);
-        dropPartitions(range);
+        script.simulator.waitForResult(script.commitPartitionDrop(day, requestId));
 
         assertThat(attempt.reportResult().getIsAccepted()).isFalse();
         script.verifyRows();
@@ -44,19 +43,17 @@ class PartitionDropTest {
     void removesACoveredFileWithoutAMerge() {
         script.upsertRows(1, 1, 2);
         script.compactFully();
-        expectDrop(_ -> true);
 
-        dropPartitions(firstDay);
+        script.dropPartitions(FIRST_DAY);
 
-        assertThat(script.getLiveNames()).isEmpty();
+        script.waitUntil(() -> script.getLiveNames().isEmpty());
         script.verifyRows();
     }
 
     @Test
     void keepsTheTombstoneOfADeltaFileThroughAPoolOutage() {
         script.upsertRows(1, 1, 17);
-        expectDrop(id -> id == 1);
-        dropPartitions(firstDay);
+        script.dropPartitions(FIRST_DAY);
 
         for (long id = 2; id < 14; id++) {
             script.upsertRows(2, id);
@@ -74,9 +71,8 @@ class PartitionDropTest {
         script.requestCompaction(false);
         String mixedName = script.getLiveNames().getLast();
         script.upsertRows(2, 3, 4);
-        expectDrop(id -> id < TestTable.IDS_PER_DAY);
 
-        dropPartitions(firstDay);
+        script.dropPartitions(FIRST_DAY);
 
         script.simulator.advanceTime(ScriptedCluster.COLLECTION_DURATION);
         assertThat(script.listStoredFiles()).containsExactly(mixedName);
@@ -96,7 +92,7 @@ class PartitionDropTest {
                 pinnedNames = script.getLiveNames();
                 snapshot = script.owner.host.acquireSnapshot(SHARD);
             }
-            truncateShard(number);
+            script.dropPartitions(OptionalLong.empty());
             script.simulator.advanceTime(Duration.ofSeconds(2));
         }
 
@@ -111,7 +107,7 @@ class PartitionDropTest {
         script.upsertRows(1, 1);
         ScriptedCluster.Attempt attempt = script.beginDeltaMerge();
 
-        truncateShard(1);
+        script.dropPartitions(OptionalLong.empty());
 
         script.simulator.advanceTime(Duration.ofSeconds(7));
         assertThat(script.listStoredFiles()).containsAll(attempt.getInputNames());
@@ -122,34 +118,15 @@ class PartitionDropTest {
     @Test
     void readsNoDeltaFileForADrop() {
         script.upsertRows(1, 1, 17);
-        expectDrop(id -> id == 1);
         List<String> readNames = new ArrayList<>();
         script.owner.fileCache.setDerivedDataFaults(name -> {
             readNames.add(name);
             return BucketFileCache.DerivedDataFault.NONE;
         });
 
-        dropPartitions(firstDay);
+        script.dropPartitions(FIRST_DAY);
 
         assertThat(readNames).isEmpty();
         script.verifyRows();
-    }
-
-    private void truncateShard(long batchNumber) {
-        RequestId requestId = ScriptedCluster.createRequestId("p", batchNumber);
-        script.cluster.bucketChecker.expectPartitionDrop(SHARD, requestId, _ -> true);
-        script.expectedRows.clear();
-        script.simulator.waitForResult(
-                script.owner.host.dropPartitions(SHARD, PartitionRange.getDefaultInstance(), requestId));
-    }
-
-    private void expectDrop(Predicate<Long> isDroppedId) {
-        script.cluster.bucketChecker.expectPartitionDrop(SHARD, ScriptedCluster.createRequestId("p", 1), isDroppedId);
-        script.expectedRows.keySet().removeIf(isDroppedId);
-    }
-
-    private void dropPartitions(PartitionRange range) {
-        script.simulator.waitForResult(
-                script.owner.host.dropPartitions(SHARD, range, ScriptedCluster.createRequestId("p", 1)));
     }
 }

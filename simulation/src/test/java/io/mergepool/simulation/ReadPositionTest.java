@@ -15,8 +15,6 @@ import io.mergepool.protocol.FetchPosition;
 import io.mergepool.protocol.LogFetch;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.Manifest;
-import io.mergepool.protocol.PartitionRange;
-import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.HostContext;
 import io.mergepool.simulation.SimulatedBucket.Fault;
@@ -162,20 +160,6 @@ class ReadPositionTest {
         earlier = captureState();
         commitRows(coordinator, 2, 2);
         script.restartOwner();
-        assertPositionIsUnavailable(earlier.position);
-        assertReadEquals(captureState());
-    }
-
-    @Test
-    void truncatedShardHasNoEarlierPosition() {
-        ExpectedState earlier = captureState();
-        RequestId requestId = ScriptedCluster.createRequestId("truncation", 1);
-        script.cluster.bucketChecker.expectPartitionDrop(SHARD, requestId, _ -> true);
-
-        simulator.waitForResult(
-                script.owner.host.dropPartitions(SHARD, PartitionRange.getDefaultInstance(), requestId));
-        script.expectedRows.clear();
-
         assertPositionIsUnavailable(earlier.position);
         assertReadEquals(captureState());
     }

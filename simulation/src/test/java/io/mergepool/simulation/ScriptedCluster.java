@@ -7,6 +7,7 @@ import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.AttemptGrant;
 import io.mergepool.protocol.BeginAttemptRequest;
 import io.mergepool.protocol.Checkpoint;
+import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.JobStatus;
 import io.mergepool.protocol.Manifest;
@@ -138,6 +139,8 @@ final class ScriptedCluster {
 
     SimulatedNode owner;
 
+    private boolean hasTable;
+
     ScriptedCluster() {
         this(new BacklogBound(1_000_000, 1L << 30, 10_000));
     }
@@ -262,6 +265,27 @@ final class ScriptedCluster {
                 cluster.table.createMutation(_ -> false, Optional::of),
                 false,
                 createRequestId("empty-statements", batchNumber));
+    }
+
+    /** Completes when the drop is logged. {@code day} is empty for a truncation. */
+    CompletableFuture<CommitOutcome> commitPartitionDrop(OptionalLong day, RequestId requestId) {
+        return owner.editor.commitRequest(SHARD, owner.editor.createPartitionDrop(SHARD, day, requestId));
+    }
+
+    /** Adds the table of SHARD, with that shard alone, to the catalog, unless an earlier call has. */
+    void createTable() {
+        if (!hasTable) {
+            simulator.waitForResult(owner.editor.createTable(SHARD, 1));
+            hasTable = true;
+        }
+    }
+
+    /** Returns when the owner has applied the drop. {@code day} is empty for a truncation. */
+    void dropPartitions(OptionalLong day) {
+        createTable();
+        simulator.waitForResult(commitPartitionDrop(day, owner.writer.createRequestId()));
+        simulator.waitForResult(owner.host.awaitAcknowledgedWrites(List.of(SHARD)));
+        expectedRows.keySet().removeIf(id -> TestTable.isInDay(id, day));
     }
 
     /** Flushes the acknowledged rows and requests their merge. */

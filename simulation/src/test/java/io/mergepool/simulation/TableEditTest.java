@@ -3,19 +3,9 @@ package io.mergepool.simulation;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.mergepool.common.SafetyRule;
-import io.mergepool.format.key.PartitionRanges;
-import io.mergepool.format.vector.Values;
-import io.mergepool.protocol.CatalogEdit;
-import io.mergepool.protocol.CatalogTenant;
-import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.JobStatus;
-import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.ShardId;
-import io.mergepool.protocol.TenantPolicy;
-import io.mergepool.protocol.TenantTable;
-import io.mergepool.shard.ledger.CommitRecords;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.storage.ShardRead;
 import io.mergepool.storage.ShardSnapshot;
@@ -25,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -41,20 +32,13 @@ class TableEditTest {
 
     private ScriptedCluster script;
     private TestTable table;
-    private long lastBatchNumber;
+
     private int heldWriteCount;
 
     private void startCluster(TestTable initialTable, int shardCount) {
         table = initialTable;
         script = new ScriptedCluster(new BacklogBound(1_000_000, 1L << 30, 10_000), table);
-        commitEdit(CatalogEdit.newBuilder()
-                .setCreateTenant(CatalogEdit.CreateTenant.newBuilder()
-                        .setTokenHash(ByteString.copyFrom(new byte[32]))
-                        .addImportedTables(TenantTable.newBuilder()
-                                .setTableId(SHARD.getTableId())
-                                .setName("table")
-                                .setShardCount(shardCount)
-                                .setSchema(table.schema().toMessage()))));
+        script.simulator.waitForResult(script.owner.editor.createTable(SHARD, shardCount));
     }
 
     private void startCluster() {
@@ -296,33 +280,17 @@ class TableEditTest {
         }
     }
 
+    /** Like {@link #addColumn}, it does not wait for the owner. */
     private void dropDay(int day) {
-        PartitionRange range = day == ALL_DAYS
-                ? PartitionRange.getDefaultInstance()
-                : new PartitionRanges(table.schema()).selectValue(Values.createScalar(day));
-        commitEdit(CatalogEdit.newBuilder()
-                .setDropPartitions(CatalogEdit.DropPartitions.newBuilder().setPartitions(range)));
-        script.expectedRows.keySet().removeIf(id -> day == ALL_DAYS || id / TestTable.IDS_PER_DAY == day);
+        OptionalLong droppedDay = day == ALL_DAYS ? OptionalLong.empty() : OptionalLong.of(day);
+        script.simulator.waitForResult(script.commitPartitionDrop(droppedDay, script.owner.writer.createRequestId()));
+        script.expectedRows.keySet().removeIf(id -> TestTable.isInDay(id, droppedDay));
     }
 
     private void addColumn() {
         table = table.addColumn();
-        commitEdit(CatalogEdit.newBuilder()
-                .setAddColumn(CatalogEdit.AddColumn.newBuilder()
-                        .setIgnoresExisting(true)
-                        .setColumn(table.schema().toMessage().getColumnsList().getLast())));
-    }
-
-    private void commitEdit(CatalogEdit.Builder edit) {
-        CatalogTenant tenant = CatalogTenant.newBuilder()
-                .setPolicy(TenantPolicy.newBuilder().setTenantName("tenant"))
-                .setTenantId("tenant".hashCode())
-                .build();
-        CommitRequest request = CommitRequest.newBuilder()
-                .setRecord(CommitRecords.createIngestRecord(
-                        tenant, SHARD.getTableId(), ScriptedCluster.createRequestId("edits", ++lastBatchNumber), 0))
-                .setCatalogEdit(edit.setTableName("table"))
-                .build();
-        script.simulator.waitForResult(script.owner.host.commitRecord(0, request, _ -> {}));
+        TableEditor editor = script.owner.editor;
+        script.simulator.waitForResult(editor.commitRequest(
+                SHARD, editor.createColumnAddition(SHARD, table, script.owner.writer.createRequestId())));
     }
 }

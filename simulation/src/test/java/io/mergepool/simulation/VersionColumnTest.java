@@ -5,10 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
-import io.mergepool.format.key.PartitionRanges;
-import io.mergepool.format.vector.Values;
 import io.mergepool.protocol.JobStatus;
-import io.mergepool.protocol.RequestId;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.simulation.VersionedFeed.Change;
 import java.time.Duration;
@@ -17,9 +14,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -60,7 +57,7 @@ class VersionColumnTest {
                 }
                 case 1 -> {
                     attempts.clear();
-                    dropFirstDay(step);
+                    dropFirstDay();
                 }
                 case 2, 3, 4, 5 -> {
                     script.requestCompaction(random.nextBoolean());
@@ -132,16 +129,9 @@ class VersionColumnTest {
                 null);
     }
 
-    private void dropFirstDay(long batchNumber) {
-        RequestId requestId = ScriptedCluster.createRequestId("p", batchNumber);
-        Predicate<Long> isDroppedId = id -> id < TestTable.IDS_PER_DAY;
-        script.cluster.bucketChecker.expectPartitionDrop(SHARD, requestId, isDroppedId);
-        script.expectedRows.keySet().removeIf(isDroppedId);
-        latestChanges.keySet().removeIf(isDroppedId);
-        script.simulator.waitForResult(script.owner.host.dropPartitions(
-                SHARD,
-                new PartitionRanges(script.cluster.table.schema()).selectValue(Values.createScalar(0)),
-                requestId));
+    private void dropFirstDay() {
+        latestChanges.keySet().removeIf(id -> id < TestTable.IDS_PER_DAY);
+        script.dropPartitions(OptionalLong.of(0));
     }
 
     @Test
