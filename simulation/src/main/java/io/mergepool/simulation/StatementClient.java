@@ -251,10 +251,14 @@ final class StatementClient implements Client {
                         queryHandler.accept(snapshot);
                         Map<ShardId, List<Change>> changes = new LinkedHashMap<>();
                         targets.forEach(shard -> changes.put(
-                                shard, drawChanges(kind, tables.apply(shard), rowsByShard.get(shard), readIds)));
+                                shard,
+                                drawChanges(
+                                        kind, tables.apply(shard), requireNonNull(rowsByShard.get(shard)), readIds)));
                         changes.values().removeIf(List::isEmpty);
                         return new SimulatedStatement.Evaluation(
-                                Maps.transformEntries(changes, (shard, rows) -> createBatch(tables.apply(shard), rows)),
+                                Maps.toMap(
+                                        changes.keySet(),
+                                        shard -> createBatch(tables.apply(shard), requireNonNull(changes.get(shard)))),
                                 history.addStatement(
                                         requestNumber,
                                         snapshot,
