@@ -17,9 +17,7 @@ import io.mergepool.memory.MemoryManager;
 import io.mergepool.query.QueryRunner;
 import io.mergepool.query.Session;
 import io.mergepool.query.SqlLimits;
-import io.mergepool.query.TableDefinition;
 import io.mergepool.query.Warehouse;
-import io.mergepool.storage.scan.RowMutation;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -66,11 +64,6 @@ public final class FlightSqlService implements BindableService, AutoCloseable {
     /** Loads and runs the planner and the Arrow codecs, so that the first statement is not slow. Reads no table. */
     public void warmUp() {
         WarmUp.runStatements(createSession("", () -> false));
-    }
-
-    /** Rebuilds the mutation that a node passed to {@link Warehouse#mutateShards}. */
-    public RowMutation decodeMutation(TableDefinition table, byte[] encodedMutation) {
-        return StatementCache.decodeMutation(createSession(table.tenantName(), () -> false), table, encodedMutation);
     }
 
     private Session createCallSession(String tenantName, BooleanSupplier cancellationCheck) {

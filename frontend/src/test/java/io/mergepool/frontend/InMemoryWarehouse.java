@@ -1,7 +1,5 @@
 package io.mergepool.frontend;
 
-import com.google.common.base.Preconditions;
-import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
@@ -9,6 +7,7 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatchBuilder;
+import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.protocol.CommitOutcome;
@@ -17,10 +16,8 @@ import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.FailedAttempts;
 import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
-import io.mergepool.protocol.ScanRequest;
 import io.mergepool.protocol.TableAlteration;
 import io.mergepool.query.ChangeSet;
-import io.mergepool.query.RecordChangeSet;
 import io.mergepool.query.Session;
 import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.TableDefinition;
@@ -29,10 +26,8 @@ import io.mergepool.query.TenantAccess;
 import io.mergepool.query.Warehouse;
 import io.mergepool.query.value.Batches;
 import io.mergepool.query.value.SqlErrors;
-import io.mergepool.storage.scan.RowMutation;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -45,9 +40,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -57,10 +50,8 @@ import java.util.stream.Stream;
  */
 final class InMemoryWarehouse implements Warehouse {
 
-    final List<ScanRequest> scanRequests = new CopyOnWriteArrayList<>();
     final AtomicInteger readCount = new AtomicInteger();
     final AtomicInteger writeCount = new AtomicInteger();
-    volatile BiFunction<TableDefinition, byte[], RowMutation> mutationDecoder;
     volatile MergepoolException writeError;
     volatile Consumer<TableDefinition> afterScan = _ -> {};
 
@@ -235,89 +226,48 @@ final class InMemoryWarehouse implements Warehouse {
     @Override
     public synchronized CompletableFuture<Void> checkShards(
             TableDefinition table, Map<Integer, ByteString> mutationsByShard, RequestId requestId) {
-        computeChanges(table, mutationsByShard);
-        return CompletableFuture.completedFuture(null);
+        throw new UnsupportedOperationException();
     }
 
     @Override
     public synchronized CompletableFuture<Map<Integer, ShardOutcome>> mutateShards(
             TableDefinition table, Map<Integer, ByteString> mutationsByShard, boolean isChecked, RequestId requestId) {
-        List<RowBatch> changes = isDuplicate(requestId) ? List.of() : computeChanges(table, mutationsByShard);
-        changes.forEach(batch -> write(table, batch, null).join());
-        Map<Integer, ShardOutcome> outcomes = new TreeMap<>();
-        mutationsByShard
-                .keySet()
-                .forEach(shardIndex -> outcomes.put(
-                        shardIndex,
-                        new ShardOutcome(
-                                outcomes.isEmpty()
-                                        ? changes.stream()
-                                                .mapToLong(RowBatch::rowCount)
-                                                .sum()
-                                        : 0,
-                                true,
-                                null)));
-        return CompletableFuture.completedFuture(outcomes);
-    }
-
-    /** All shards are in one map, so a mutation that several of them receive runs once. */
-    private List<RowBatch> computeChanges(TableDefinition table, Map<Integer, ByteString> mutationsByShard) {
-        return mutationsByShard.values().stream()
-                .filter(mutation -> !mutation.isEmpty())
-                .distinct()
-                .map(mutation -> computeChanges(table, mutation))
-                .toList();
-    }
-
-    private RowBatch computeChanges(TableDefinition table, ByteString encodedMutation) {
-        RowMutation mutation = mutationDecoder.apply(table, encodedMutation.toByteArray());
-        ScanRequest request = mutation.getScanRequest();
-        checkRequest(request);
-        scanRequests.add(request);
-        return mutation.computeChanges(selectRows(table, request));
+        throw new UnsupportedOperationException();
     }
 
     /** Returns all rows of {@code table}, for one query. */
     synchronized RowBatch readRows(TableDefinition table) {
-        RowBatch rows = selectRows(table, ScanRequest.getDefaultInstance());
+        RowBatch rows = selectRows(table);
         readCount.incrementAndGet();
         afterScan.accept(table);
         return rows;
     }
 
-    private RowBatch selectRows(TableDefinition table, ScanRequest request) {
+    private RowBatch selectRows(TableDefinition table) {
         RowBatchBuilder rows = new RowBatchBuilder(table.schema().getColumnTypes());
-        getRows(table).forEach((key, row) -> {
-            if (isKeySelected(ByteString.copyFrom(key), request)) {
-                rows.appendUpsert(row);
-            }
-        });
+        getRows(table).values().forEach(rows::appendUpsert);
         return rows.build();
-    }
-
-    private static void checkRequest(ScanRequest request) {
-        List<ByteString> bounds = new ArrayList<>(request.getKeysList());
-        request.getKeyRangesList().forEach(range -> bounds.addAll(List.of(range.getStart(), range.getEnd())));
-        if (!bounds.isEmpty() && bounds.getLast().isEmpty()) {
-            bounds.removeLast();
-        }
-        Preconditions.checkArgument(
-                Comparators.isInStrictOrder(bounds, ByteString.unsignedLexicographicalComparator()));
-        Preconditions.checkArgument(request.getKeysCount() == 0 || request.getKeyRangesCount() == 0);
-    }
-
-    private static boolean isKeySelected(ByteString key, ScanRequest request) {
-        Comparator<ByteString> order = ByteString.unsignedLexicographicalComparator();
-        return request.getKeysCount() + request.getKeyRangesCount() == 0
-                || request.getKeysList().contains(key)
-                || request.getKeyRangesList().stream()
-                        .anyMatch(range -> order.compare(range.getStart(), key) <= 0
-                                && (range.getEnd().isEmpty() || order.compare(key, range.getEnd()) < 0));
     }
 
     @Override
     public ChangeSet createBulkChangeSet(Session session, Runnable cancellationCheck) {
-        return new RecordChangeSet(session);
+        List<TableRows> batches = new ArrayList<>();
+        return new ChangeSet() {
+            @Override
+            public void addRows(TableDefinition table, RowBatch rows) {
+                batches.add(new TableRows(table, rows));
+            }
+
+            @Override
+            public CompletableFuture<CommitOutcome> commitChanges(RequestId requestId, CommitRequest header) {
+                RowBatch rows = RowBatches.concatenate(
+                        batches.stream().map(TableRows::rows).toList());
+                return commitRecord(List.of(new TableRows(batches.getFirst().table(), rows)), requestId, header);
+            }
+
+            @Override
+            public void close() {}
+        };
     }
 
     @Override

@@ -59,6 +59,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bulk ingest from Arrow's Java client. */
 class IngestTest {
@@ -257,19 +258,20 @@ class IngestTest {
                 .hasMessageContaining("Unknown ingest option 'producerid'");
     }
 
-    @Test
-    void splitsLargeRequestOnlyWithoutProducerId() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void commitsLargeRequestWholeOrNotAtAll(boolean hasRequestId) throws Exception {
+        Map<String, String> options = hasRequestId ? Map.of("producer_id", "p", "batch_number", "1") : Map.of();
         byte[] text = new byte[SqlLimits.MAX_VALUE_BYTES];
         List<List<ArrowColumn>> batches = new ArrayList<>(
                 Collections.nCopies(70, List.of(createColumn("k", INT64, 1L), createColumn("s", TEXT, (Object) text))));
-        assertThatThrownBy(() -> ingestBatches(Map.of("producer_id", "p", "batch_number", "1"), batches))
-                .hasMessageContaining("the limit is 67108864");
-        assertThat(server.warehouse.writeCount).hasValue(0);
-        assertThat(ingestBatches(Map.of(), batches)).isEqualTo(70);
-        assertThat(server.warehouse.writeCount).hasValue(2);
         batches.add(List.of(createColumn("k", INT64, (Object) null), createColumn("s", TEXT, "")));
-        assertThatThrownBy(() -> ingestBatches(Map.of(), batches))
-                .hasMessageContaining("After the first 63 rows were written: Row 71");
+        assertThatThrownBy(() -> ingestBatches(options, batches)).hasMessageContaining("Row 71");
+        assertThat(server.warehouse.writeCount).hasValue(0);
+
+        batches.removeLast();
+        assertThat(ingestBatches(options, batches)).isEqualTo(70);
+        assertThat(server.warehouse.writeCount).hasValue(1);
     }
 
     @Test

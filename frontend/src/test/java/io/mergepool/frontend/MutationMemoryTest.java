@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.query.SqlLimits;
-import io.mergepool.testsupport.ExpectedFailure;
 import io.mergepool.testsupport.SlowTest;
 import java.sql.PreparedStatement;
 import java.time.Duration;
@@ -48,7 +47,6 @@ class MutationMemoryTest {
 
     /** For a whole batch, the buffers of the 40 calls would have 1 MB each. */
     @Test
-    @ExpectedFailure("The scan of a DELETE evaluates its text calls for a whole batch, as that of a SELECT does")
     void conditionWithManyTextCallsIsEvaluatedInSlices() throws Exception {
         server.executeUpdate("CREATE TABLE t (id BIGINT PRIMARY KEY, n BIGINT, s VARCHAR) WITH (shard_count = 1)");
         server.executeUpdate("INSERT INTO t VALUES " + joinNumbers("(%1$d, 0, 'W%1$d" + "X".repeat(2000) + "')", 500));

@@ -69,7 +69,6 @@ final class SqlServerFixture implements AutoCloseable {
         queries = new InMemoryQueryRunner(warehouse::readRows, memory);
         service = new FlightSqlService(
                 warehouse, queries, new StatementStore(new InMemoryObjectStore(), "statements/"), limits, memory);
-        warehouse.mutationDecoder = service::decodeMutation;
         server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                 .maxInboundMessageSize(SqlLimits.MAX_WRITE_BYTES)
                 .intercept(new RowCountTickets())

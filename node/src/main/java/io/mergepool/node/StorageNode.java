@@ -52,7 +52,6 @@ import io.mergepool.protocol.JobServiceGrpc;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.PeerServiceGrpc;
-import io.mergepool.query.TableDefinition;
 import io.mergepool.query.execution.QueryEngine;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.ShardHost;
@@ -63,7 +62,6 @@ import io.mergepool.shard.wal.LogConfiguration;
 import io.mergepool.storage.cache.FileCache;
 import io.mergepool.storage.memtable.RowClusterer;
 import io.mergepool.storage.scan.ColumnPageCache;
-import io.mergepool.storage.scan.RowMutation;
 import io.mergepool.store.ObjectStore;
 import io.mergepool.store.RetryingStore;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -217,8 +215,7 @@ final class StorageNode implements Incarnation {
         Tenants tenants = new Tenants(catalog, peers, barrier);
         Tables tables = new Tables(catalog, peers, host, barrier);
         tables.reserveSchemas(memory);
-        RenameFence localOwner = new RenameFence(
-                new LocalShardOwner(host, catalog, this::decodeMutation, memory, requestThreads), catalog, operations);
+        RenameFence localOwner = new RenameFence(new LocalShardOwner(host), catalog, operations);
         ShardRouter router = new ShardRouter(catalog, peers, host.getNodeId(), localOwner, requestThreads);
         queryEngine = new GroupQueryCluster(
                         address,
@@ -394,10 +391,6 @@ final class StorageNode implements Incarnation {
 
     private void cancelQueriesOfDeletedTenant(String tenantName) {
         queryEngine.cancelQueriesOfDeletedTenant(tenantName);
-    }
-
-    private RowMutation decodeMutation(TableDefinition table, byte[] encodedMutation) {
-        return sql.decodeMutation(table, encodedMutation);
     }
 
     private CompletableFuture<LogResponse> callLeader(String nodeId, String leaderAddress, LogRequest request) {

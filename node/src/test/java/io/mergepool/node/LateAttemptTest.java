@@ -182,6 +182,29 @@ class LateAttemptTest {
         assertOnlyLaterAttemptApplies(options -> flightClient.executeUpdate("INSERT INTO t VALUES (1)", options));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE t SET n = 10 / n",
+                "DELETE FROM t WHERE 10 / n > 0",
+                "INSERT INTO t SELECT k, 10 / n FROM t"
+            })
+    void finalErrorEndsCancelledAttemptOfStatementThatReadsRows(String sql) throws Exception {
+        client.execute("CREATE TABLE t (k INT PRIMARY KEY, n INT)");
+        client.execute("INSERT INTO t VALUES (1, 0)");
+        LongSupplier attempt = () -> flightClient.executeUpdate(sql, headers);
+        assertStatus(FlightStatusCode.INVALID_ARGUMENT, attempt);
+        client.execute("UPDATE t SET n = 2");
+
+        proxy.isCancelling = true;
+        assertStatus(FlightStatusCode.CANCELLED, attempt);
+        // The client sees nothing more of that attempt, which gets this time to write.
+        Thread.sleep(1000);
+
+        assertThat(client.queryRows("SELECT n FROM t")).containsExactly(List.of(2));
+        assertThat(attempt.getAsLong()).isOne();
+    }
+
     private void assertOnlyLaterAttemptApplies(ToLongFunction<CallOption> request) {
         LongFunction<LongSupplier> attempts = attemptNumber -> {
             FlightCallHeaders values = createHeaders();

@@ -1,7 +1,7 @@
 package io.mergepool.query;
 
-import io.mergepool.common.ErrorCode;
-import io.mergepool.common.MergepoolException;
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
 import io.mergepool.memory.MemoryReservation;
@@ -39,12 +39,7 @@ public final class RecordChangeSet implements ChangeSet {
         if (rows.rowCount() == 0) {
             return;
         }
-        if (!hasCapacityFor(rows)) {
-            throw new MergepoolException(
-                    ErrorCode.QUERY_LIMIT_EXCEEDED,
-                    "The changed rows exceed the limit of %d bytes for one commit".formatted(SqlLimits.MAX_WRITE_BYTES),
-                    new CapacityExceededException());
-        }
+        checkArgument(hasCapacityFor(rows), "The rows exceed one commit record: sizeBytes=%s", sizeBytes);
         long addedBytes = RowBatches.estimateSizeBytes(rows);
         memory.reserveBytes(addedBytes);
         sizeBytes += addedBytes;
@@ -70,10 +65,5 @@ public final class RecordChangeSet implements ChangeSet {
     public void close() {
         buffersByTableId.clear();
         memory.close();
-    }
-
-    /** The cause of the error for rows that exceed one record. */
-    public static final class CapacityExceededException extends Exception {
-        private static final long serialVersionUID = 1;
     }
 }

@@ -18,7 +18,6 @@ import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.frontend.arrow.ArrowStreamDecoder;
 import io.mergepool.frontend.statement.IngestWriter;
-import io.mergepool.frontend.statement.ProducerPool;
 import io.mergepool.frontend.statement.WriteAttempt;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
@@ -50,7 +49,6 @@ final class IngestHandler implements PutHandler {
 
     private final Session session;
     private final TableDefinition table;
-    private final ProducerPool producers;
     private final IngestWriter writer;
     private final CommandStatementIngest command;
     private final @Nullable WriteAttempt attempt;
@@ -67,12 +65,10 @@ final class IngestHandler implements PutHandler {
     private long convertedSourceBytes;
     private boolean hasAllBatches = true;
 
-    IngestHandler(
-            Session session, ProducerPool producers, CommandStatementIngest command, @Nullable WriteAttempt attempt) {
+    IngestHandler(Session session, CommandStatementIngest command, @Nullable WriteAttempt attempt) {
 
         checkCommand(command);
         this.session = session;
-        this.producers = producers;
         this.command = command;
         this.attempt = attempt;
         this.table = session.warehouse()
@@ -89,7 +85,7 @@ final class IngestHandler implements PutHandler {
         if (ifExists == TableExistsOption.TABLE_EXISTS_OPTION_REPLACE) {
             throw createUnsupported("Ingest in replace mode");
         }
-        this.writer = new IngestWriter(session, producers, table, attempt);
+        this.writer = new IngestWriter(session, table, attempt);
         this.sourceMemory = session.createReservation(MemoryUse.INGEST);
         this.receivedBatches = new BatchBuffer(sourceMemory.createChild());
     }
@@ -162,7 +158,7 @@ final class IngestHandler implements PutHandler {
         long sizeBytes =
                 RowBatches.estimateSizeBytes(new RowBatch(batch.rows().rowCount(), List.copyOf(sources), null));
         convertedSourceBytes += sizeBytes;
-        hasAllBatches = !writer.hasWrittenRows() && convertedSourceBytes <= MAX_RETAINED_SOURCE_BYTES;
+        hasAllBatches = !writer.hasStagedRows() && convertedSourceBytes <= MAX_RETAINED_SOURCE_BYTES;
         if (hasAllBatches) {
             boolean mayBeCopied = BatchBuffer.isSmallBatch(batch.rows())
                     || BatchBuffer.isSmallBatch(new RowBatch(batch.rows().rowCount(), List.of(writtenVectors), null));
@@ -259,7 +255,7 @@ final class IngestHandler implements PutHandler {
         DoPutUpdateResult result = DoPutUpdateResult.newBuilder()
                 .setRecordCount(writer.getRowCount())
                 .build();
-        return writer.writePendingBatches()
+        return writer.commitRows()
                 .thenApply(_ -> result)
                 .exceptionallyCompose(error -> MergepoolException.hasCode(error, ErrorCode.NOT_FOUND) && hasAllBatches
                         // Asynchronous, because the catalog may block and this may be the thread of an event loop.
@@ -268,7 +264,7 @@ final class IngestHandler implements PutHandler {
     }
 
     private CompletableFuture<DoPutUpdateResult> retryOnNewTable(Throwable error) {
-        IngestHandler retry = new IngestHandler(session, producers, command, attempt);
+        IngestHandler retry = new IngestHandler(session, command, attempt);
         return CompletableFuture.completedFuture(retry)
                 .thenCompose(_ -> {
                     if (retry.table.equals(table)) {
@@ -281,11 +277,6 @@ final class IngestHandler implements PutHandler {
                     return retry.finishRequest();
                 })
                 .whenComplete((_, _) -> retry.close());
-    }
-
-    @Override
-    public Throwable describeFailure(Throwable error) {
-        return writer.describeFailure(error);
     }
 
     @Override

@@ -50,7 +50,7 @@ record PutCommands(
                 WriteAttempt attempt =
                         requestId == null ? null : caller.createWriteAttempt(session, requestId, ingest.getTable());
                 Optional.ofNullable(attempt).ifPresent(ingestListener);
-                yield new IngestHandler(session, services.producers(), ingest, attempt);
+                yield new IngestHandler(session, ingest, attempt);
             }
             case "CommandStatementUpdate" -> {
                 CommandStatementUpdate update = FlightMessages.parseMessage(CommandStatementUpdate.parser(), body);

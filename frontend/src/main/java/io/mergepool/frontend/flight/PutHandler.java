@@ -16,10 +16,6 @@ interface PutHandler extends AutoCloseable {
     /** Returns the metadata of the response. */
     CompletableFuture<? extends MessageLite> finishRequest();
 
-    default Throwable describeFailure(Throwable error) {
-        return error;
-    }
-
     @Override
     default void close() {}
 }

@@ -18,7 +18,7 @@ import java.util.function.LongConsumer;
 import org.apache.arrow.flight.impl.Flight;
 import org.jspecify.annotations.Nullable;
 
-/** One DoPut call. Nothing is written, short of {@link IngestWriter}'s limit, unless the client completes its stream. */
+/** One DoPut call. Nothing is written unless the client completes its stream. */
 final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMonitor.IdleStream {
     /** The rows of a message are decoded, encoded for their shards, and sent. */
     private static final int MESSAGE_COPY_COUNT = 3;
@@ -142,15 +142,14 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
         if (handler != null) {
             handler.close();
         }
-        Throwable failure = handler == null ? error : handler.describeFailure(error);
-        if (ingestAttempt == null || !WriteAttempt.endsOtherAttempts(GrpcErrors.toMergepoolException(failure))) {
-            FlightRequestHandler.sendError(responses, failure);
+        if (ingestAttempt == null || !WriteAttempt.endsOtherAttempts(GrpcErrors.toMergepoolException(error))) {
+            FlightRequestHandler.sendError(responses, error);
             return;
         }
         var _ = CompletableFuture.completedFuture(ingestAttempt)
                 .thenCompose(WriteAttempt::commitIngestFailure)
                 .whenComplete((_, logError) ->
-                        FlightRequestHandler.sendError(responses, logError == null ? failure : logError));
+                        FlightRequestHandler.sendError(responses, logError == null ? error : logError));
     }
 
     private void endInput() {

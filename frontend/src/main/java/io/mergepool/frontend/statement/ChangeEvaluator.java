@@ -8,11 +8,11 @@ import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.vector.ColumnVector;
-import io.mergepool.protocol.MutationMessage;
 import io.mergepool.query.ChangeSet;
 import io.mergepool.query.ReadTracker;
 import io.mergepool.query.RunningStatement;
 import io.mergepool.query.Session;
+import io.mergepool.query.StatementTimer;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.value.Batches;
@@ -91,39 +91,22 @@ final class ChangeEvaluator {
     /** Reads each candidate row once, and applies the changes to it in turn. */
     private void evaluateParameterRows(StatementPlan.Mutation plan) {
         TableDefinition table = plan.table();
-        MutationMessage message = ChangeEncoder.encodeChanges(table.schema(), plan.changes());
-        if (message.getEntriesCount() == 0) {
-            return;
-        }
-        BoundMutation mutation = new BoundMutation(table.schema(), message, session);
-        mutation.setCancellationCheck(() -> {
+        StatementTimer timer = new StatementTimer(session.limits().queryTimeout(), () -> {
             statement.checkNotCancelled();
             return session.cancellationCheck().getAsBoolean();
         });
-        List<Integer> columnIndexes =
-                IntStream.range(0, table.schema().columns().size()).boxed().toList();
-        readRows(
-                new PlanNode.Scan(table, columnIndexes, mutation.createCandidateCondition()),
-                rows -> applyMutation(table, mutation, rows));
-        checkColumnCount(table);
-    }
-
-    /** Halves {@code candidates} after an error, because the size limit of a mutation applies to each batch. */
-    private void applyMutation(TableDefinition table, BoundMutation mutation, RowBatch candidates) {
-        RowBatch rows;
-        try {
-            rows = mutation.computeChanges(candidates);
-        } catch (MergepoolException error) {
-            int halfCount = candidates.rowCount() / 2;
-            if (halfCount == 0) {
-                throw error;
+        try (RowMutator mutator = new RowMutator(table.schema(), session, timer)) {
+            mutator.addChanges(plan.changes());
+            if (!mutator.canMatchRows()) {
+                return;
             }
-            applyMutation(table, mutation, RowBatches.sliceRows(candidates, 0, halfCount));
-            applyMutation(
-                    table, mutation, RowBatches.sliceRows(candidates, halfCount, candidates.rowCount() - halfCount));
-            return;
+            List<Integer> columnIndexes =
+                    IntStream.range(0, table.schema().columns().size()).boxed().toList();
+            readRows(
+                    new PlanNode.Scan(table, columnIndexes, mutator.createCandidateCondition()),
+                    candidates -> mutator.computeChanges(candidates, rows -> addRows(table, rows)));
         }
-        addRows(table, rows);
+        checkColumnCount(table);
     }
 
     /** An UPDATE writes whole rows, so it would clear a column that was added between its planning and its snapshot. */

@@ -11,13 +11,11 @@ import io.mergepool.protocol.CommitRequest;
 import io.mergepool.query.ChangeSet;
 import io.mergepool.query.ConflictPolicy;
 import io.mergepool.query.ReadTracker;
-import io.mergepool.query.RecordChangeSet;
 import io.mergepool.query.RunningStatement;
 import io.mergepool.query.Session;
 import io.mergepool.sql.plan.StatementPlan;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,14 +48,10 @@ public final class DmlExecution {
         this.planner = planner;
     }
 
-    /**
-     * Blocks until the changes are durable, and returns the number of changed rows. The result is empty if they exceed one commit
-     * record, so that an {@link UpdateExecution} has to run.
-     */
-    public OptionalLong tryCommitStatement() {
+    /** Blocks until the changes are durable, and returns the number of changed rows. */
+    public long commitStatement() {
         try (RunningStatement statement = session.queries().registerStatement(session.tenantName(), sql)) {
-            CommitOutcome outcome = commitAttempt(statement);
-            return outcome.hasRowCount() ? OptionalLong.of(outcome.getRowCount()) : OptionalLong.empty();
+            return commitAttempt(statement).getRowCount();
         }
     }
 
@@ -67,11 +61,6 @@ public final class DmlExecution {
                 return commitPlan(statement, (StatementPlan.RowChanges) planner.get());
             } catch (RuntimeException cause) {
                 MergepoolException error = GrpcErrors.toMergepoolException(cause);
-                if (error.getCause() instanceof RecordChangeSet.CapacityExceededException) {
-                    return attempt == null
-                            ? CommitOutcome.getDefaultInstance()
-                            : attempt.commitUseOfStatementRecord().join();
-                }
                 if (error.getCode() != ErrorCode.NOT_FOUND || planCount == MAX_PLAN_COUNT) {
                     return commitFailure(error);
                 }

@@ -3,10 +3,7 @@ package io.mergepool.frontend.statement;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.mergepool.common.Identifiers;
-import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
-import io.mergepool.format.batch.RowBatch;
-import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.encoding.Bytes;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnVector;
@@ -17,7 +14,6 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * versions.
  */
 public final class Fingerprints {
-    private static final long SEED = 0x6A09E667F3BCC908L;
+    static final long SEED = 0x6A09E667F3BCC908L;
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private Fingerprints() {}
@@ -47,33 +43,6 @@ public final class Fingerprints {
             hasher.putInt(encodedRow.length).putBytes(encodedRow);
         }
         return requestId.toBuilder().setFingerprint(hasher.hash().asLong()).build();
-    }
-
-    /**
-     * The result depends on the columns' names and on their values in order. It does not depend on dictionaries, on the positions
-     * of the columns or on those that are all NULL, so ALTER TABLE does not change it.
-     *
-     * @param formerTypeHashes by column index, the results of {@link FormerTypeHashes}, which replace those of {@code rows}
-     */
-    static RequestId identifyRows(
-            RequestId requestId, List<Column> columns, RowBatch rows, Map<Integer, Long> formerTypeHashes) {
-        long hash = addWord(SEED, rows.rowCount());
-        for (int columnIndex = 0; columnIndex < rows.columns().size(); columnIndex++) {
-            ColumnVector column = rows.columns().get(columnIndex);
-            if (RowBatches.countFlags(column.nulls(), rows.rowCount()) < rows.rowCount()) {
-                Long formerHash = formerTypeHashes.get(columnIndex);
-                hash += addWord(
-                        SEED,
-                        formerHash != null
-                                ? formerHash
-                                : addValues(
-                                        hashColumnName(columns.get(columnIndex).name()), column, rows.rowCount()));
-            }
-        }
-        for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
-            hash = rows.isTombstone(rowIndex) ? addWord(hash, rowIndex) : hash;
-        }
-        return requestId.toBuilder().setFingerprint(hash).build();
     }
 
     /** Returns the hash of a column without rows. */
@@ -130,7 +99,7 @@ public final class Fingerprints {
     }
 
     /** A bijection in each argument, unlike FastHash, so requests that differ in one word never collide. */
-    private static long addWord(long hash, long word) {
+    static long addWord(long hash, long word) {
         long mixed = (word ^ (word >>> 32)) * MULTIPLIER;
         mixed = (mixed ^ (mixed >>> 29)) * MULTIPLIER;
         return Long.rotateLeft(hash ^ mixed, 29) * MULTIPLIER;

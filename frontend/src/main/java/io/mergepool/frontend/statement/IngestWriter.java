@@ -2,53 +2,44 @@ package io.mergepool.frontend.statement;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
-import io.mergepool.common.GrpcErrors;
-import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
-import io.mergepool.query.BatchBuffer;
+import io.mergepool.protocol.CommitRecord;
+import io.mergepool.protocol.CommitRequest;
+import io.mergepool.protocol.RequestId;
+import io.mergepool.query.ChangeSet;
 import io.mergepool.query.Session;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.TableDefinition;
-import io.mergepool.query.value.SqlErrors;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Validates the batches of one ingest and writes them together, so that a bad row changes nothing and the request id
- * covers all rows. An ingest above {@link SqlLimits#MAX_WRITE_BYTES} is refused if it has a request id, and is otherwise
- * written in parts. For one thread at a time.
- */
+/** Validates the batches of one ingest and commits them together, so that a bad row changes nothing. For one thread at a time. */
 public final class IngestWriter implements AutoCloseable {
-    private final Session session;
-    private final ProducerPool producers;
     private final TableDefinition table;
     private final @Nullable WriteAttempt attempt;
-    private final MemoryReservation memory;
+    private final ChangeSet changes;
+    private final MemoryReservation fingerprintMemory;
+    private final IngestFingerprint fingerprint;
     private final FormerTypeHashes formerTypeHashes;
-    private final BitSet usedColumnIndexes = new BitSet();
-    private final BatchBuffer pendingBatches;
-    private @Nullable PartApplier partApplier;
-    private long pendingBytes;
+    private @Nullable TableDefinition usedTable;
     private long rowCount;
-    private long sentRowCount;
-    private long writtenRowCount;
+    private long sizeBytes;
 
-    public IngestWriter(
-            Session session, ProducerPool producers, TableDefinition table, @Nullable WriteAttempt attempt) {
-        this.session = session;
-        this.producers = producers;
+    public IngestWriter(Session session, TableDefinition table, @Nullable WriteAttempt attempt) {
         this.table = table;
         this.attempt = attempt;
-        this.memory = session.memory().createReservation(session.tenantName(), MemoryUse.INGEST);
-        this.pendingBatches = new BatchBuffer(memory.createChild());
+        this.fingerprint = new IngestFingerprint(
+                attempt == null ? List.of() : table.schema().columns());
         this.formerTypeHashes = new FormerTypeHashes(
                 table.schema().columns(),
                 attempt == null ? List.of() : session.warehouse().listFormerColumns(table));
+        this.fingerprintMemory = session.createReservation(MemoryUse.INGEST);
+        this.changes = session.createChangeSet(session::checkNotCancelled);
     }
 
     /** Returns the number of rows added so far. */
@@ -56,102 +47,64 @@ public final class IngestWriter implements AutoCloseable {
         return rowCount;
     }
 
-    public boolean hasWrittenRows() {
-        return writtenRowCount > 0;
+    /** Returns whether the rows exceed one commit record, so that they are no longer all in memory. */
+    public boolean hasStagedRows() {
+        return sizeBytes > SqlLimits.MAX_WRITE_BYTES;
     }
 
     /**
-     * Blocks only if it has to write the earlier batches to make room.
+     * Blocks only once the rows exceed one commit record.
      *
-     * @param columnIndexes the columns that the client has named. Only the reuse of their names stops the ingest
+     * @param columnIndexes the columns that the client has named, the same in each call. Only the reuse of their names stops the ingest
      * @param converter converts the received values from which {@code rows} was computed
      */
     public void addBatch(RowBatch rows, List<Integer> columnIndexes, FormerTypeHashes.ColumnConverter converter) {
-        columnIndexes.forEach(usedColumnIndexes::set);
+        if (usedTable == null) {
+            BitSet usedColumnIndexes = new BitSet();
+            columnIndexes.forEach(usedColumnIndexes::set);
+            usedTable = table.retainNames(usedColumnIndexes);
+        }
         RowValidator.checkRows(table.schema(), rows, rowIndex -> "Row " + (rowCount + rowIndex + 1));
-        long sizeBytes = RowBatches.estimateSizeBytes(rows);
-        long totalBytes = pendingBytes + sizeBytes;
-        if (totalBytes > SqlLimits.MAX_WRITE_BYTES) {
-            if (attempt != null || sizeBytes > SqlLimits.MAX_WRITE_BYTES) {
-                throw createInvalidArgument(
-                        "%s has at least %d bytes of rows; the limit is %d. Split it into smaller ones"
-                                .formatted(
-                                        attempt == null ? "A batch" : "A request with a producer_id",
-                                        attempt == null ? sizeBytes : totalBytes,
-                                        SqlLimits.MAX_WRITE_BYTES));
-            }
-            writePart();
+        long batchBytes = RowBatches.estimateSizeBytes(rows);
+        if (batchBytes > SqlLimits.MAX_WRITE_BYTES) {
+            throw createInvalidArgument(
+                    "A batch has at least %d bytes of rows; the limit is %d. Split it into smaller ones"
+                            .formatted(batchBytes, SqlLimits.MAX_WRITE_BYTES));
         }
-        if (rows.rowCount() > 0) {
-            memory.reserveBytes(sizeBytes);
+        if (rows.rowCount() == 0) {
+            return;
+        }
+        if (attempt != null) {
+            fingerprint.addRows(rows);
+            fingerprintMemory.reserveBytes(fingerprint.getSizeBytes() - fingerprintMemory.getUsedBytes());
             formerTypeHashes.addBatch(rows.rowCount(), converter);
-            pendingBatches.addBatch(rows);
-            pendingBytes += sizeBytes;
-            rowCount += rows.rowCount();
         }
+        changes.addRows(usedTable, rows);
+        rowCount += rows.rowCount();
+        sizeBytes += batchBytes;
     }
 
-    /** Completes when all rows are durable and visible. Blocks only if earlier parts were written. */
-    public CompletableFuture<Void> writePendingBatches() {
-        if (partApplier != null && !pendingBatches.isEmpty()) {
-            writePart();
-        }
-        TableDefinition usedTable = table.retainNames(usedColumnIndexes);
-        if (pendingBatches.isEmpty()) {
-            return attempt == null
+    /** Completes when all rows are durable and visible. Blocks only if {@link #hasStagedRows}. */
+    public CompletableFuture<?> commitRows() {
+        CommitRecord.Builder header = CommitRecord.newBuilder();
+        header.getRequestBuilder().setTableId(table.tableId());
+        header.getOutcomeBuilder().setRowCount(rowCount);
+        if (attempt == null) {
+            return rowCount == 0
                     ? CompletableFuture.completedFuture(null)
-                    : attempt.commitIngest(usedTable, new RowBatch(0, List.of(), null), attempt.requestId());
+                    : changes.commitChanges(
+                            null, CommitRequest.newBuilder().setRecord(header).build());
         }
-        RowBatch rows = takePendingRows();
-        return attempt == null
-                ? session.writeRows(usedTable, rows, null)
-                : attempt.commitIngest(
-                        usedTable,
-                        rows,
-                        Fingerprints.identifyRows(
-                                attempt.requestId(),
-                                table.schema().columns(),
-                                rows,
-                                formerTypeHashes.getColumnHashes()));
-    }
-
-    private RowBatch takePendingRows() {
-        RowBatch rows = RowBatches.concatenate(pendingBatches.getBatches());
-        pendingBatches.clearBatches();
-        pendingBytes = 0;
-        return rows;
-    }
-
-    private void writePart() {
-        if (partApplier == null) {
-            partApplier = new PartApplier(session, table.retainNames(usedColumnIndexes), producers, null);
+        RequestId.Builder contentId = attempt.requestId().toBuilder();
+        if (rowCount > 0) {
+            contentId.setFingerprint(fingerprint.computeHash(formerTypeHashes.getColumnHashes()));
         }
-        RowBatch rows = takePendingRows();
-        sentRowCount = rowCount;
-        partApplier.writePart(rows);
-        writtenRowCount = rowCount;
-        memory.setBytes(0);
-    }
-
-    /** Returns {@code error} for the client, saying which rows stay written if the ingest had parts. */
-    public MergepoolException describeFailure(Throwable error) {
-        MergepoolException exception = GrpcErrors.toMergepoolException(error);
-        if (sentRowCount == 0) {
-            return exception;
-        }
-        String unknownRows = sentRowCount == writtenRowCount
-                ? ""
-                : ", and possibly some of the next " + (sentRowCount - writtenRowCount);
-        return SqlErrors.addLocation(
-                "After the first %d rows were written%s".formatted(writtenRowCount, unknownRows), exception);
+        return attempt.commitIngest(changes, header.build(), contentId.build());
     }
 
     @Override
     public void close() {
-        memory.close();
-        if (partApplier != null) {
-            partApplier.close();
-            partApplier = null;
-        }
+        changes.close();
+        fingerprintMemory.close();
     }
 }

@@ -21,6 +21,7 @@ final class RowVersions {
     /** The heap size of a vector and of the headers of its arrays. */
     private static final int COLUMN_OVERHEAD_BYTES = 128;
 
+    private static final int MAX_BATCH_BYTES = 16 << 20;
     private static final int MIN_COMPACTION_BYTES = 1 << 20;
 
     /** A builder's arrays are up to twice their content, and the matching rows are a further copy. */
@@ -60,10 +61,9 @@ final class RowVersions {
         this.copyMemory = memory.createChild();
     }
 
-    /** The shard's owner halves a batch that fails, so a client sees this error only for a single row. */
+    /** The caller halves a batch that fails, so a client sees this error only for a single row. */
     private void checkSize(long sizeBytes) {
-        long maxBytes = Math.max(
-                candidateBytes, versions.length == 1 ? SqlLimits.MAX_WRITE_BYTES : SqlLimits.MAX_MUTATION_BYTES);
+        long maxBytes = Math.max(candidateBytes, versions.length == 1 ? SqlLimits.MAX_WRITE_BYTES : MAX_BATCH_BYTES);
         if (sizeBytes > maxBytes) {
             throw SqlErrors.createInvalidArgument(
                     "A changed row has %d bytes; the limit is %d".formatted(sizeBytes, maxBytes));

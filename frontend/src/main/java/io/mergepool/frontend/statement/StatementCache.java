@@ -6,7 +6,6 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
-import com.google.protobuf.UnsafeByteOperations;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.TenantSemaphore;
@@ -14,18 +13,15 @@ import io.mergepool.format.Column;
 import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
-import io.mergepool.protocol.MutationMessage;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.query.Session;
 import io.mergepool.query.StatementTimer;
-import io.mergepool.query.TableDefinition;
 import io.mergepool.sql.bind.QueryTemplate;
 import io.mergepool.sql.bind.StatementPlanner;
 import io.mergepool.sql.parse.ParsedStatement;
 import io.mergepool.sql.parse.SqlParser;
 import io.mergepool.sql.plan.StatementPlan;
 import io.mergepool.sql.relation.PlanningTimer;
-import io.mergepool.storage.scan.RowMutation;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.BitSet;
@@ -242,34 +238,25 @@ public final class StatementCache {
             List<@Nullable Object[]> parameterRows,
             @Nullable RequestId requestId) {
         Function<Instant, StatementPlan> planner = time -> planStatement(session, sql, parameterRows, time);
-        Supplier<UpdateExecution> recordExecution = () -> new UpdateExecution(
-                session,
-                services,
-                requestId,
-                caller.findAttemptNumber(),
-                caller::readCancellations,
-                planner.andThen(new UpdateEvaluator(session, sql)::toPlannedUpdate));
         Optional<String> tableName = parseStatement(session, sql).findDmlTableName();
-        OptionalLong rowCount = OptionalLong.empty();
-        if (tableName.isPresent() && requestId != null && session.warehouse().mayHaveLegacyStatements()) {
-            rowCount = recordExecution.get().resumeUpdate();
-        }
-        if (tableName.isPresent() && rowCount.isEmpty()) {
-            rowCount = new DmlExecution(
+        if (tableName.isEmpty()) {
+            return new UpdateExecution(
                             session,
-                            sql,
-                            requestId == null ? null : caller.createWriteAttempt(session, requestId, tableName.get()),
-                            () -> planner.apply(services.store().readCurrentTime()))
-                    .tryCommitStatement();
+                            services,
+                            requestId,
+                            caller.findAttemptNumber(),
+                            caller::readCancellations,
+                            planner.andThen(new UpdateEvaluator(session, sql)::toPlannedUpdate))
+                    .executeUpdate();
         }
-        return rowCount.orElseGet(() -> recordExecution.get().executeUpdate());
-    }
-
-    /** Rebuilds on a shard's owner the mutation that {@link UpdateEvaluator} encoded. */
-    public static RowMutation decodeMutation(Session session, TableDefinition table, byte[] encodedMutation) {
-        return new BoundMutation(
-                table.schema(),
-                MutationCodec.parseMessage(MutationMessage.parser(), UnsafeByteOperations.unsafeWrap(encodedMutation)),
-                session);
+        OptionalLong legacyRowCount = requestId != null && session.warehouse().mayHaveLegacyStatements()
+                ? services.store().findLegacyRowCount(session.tenantName(), requestId)
+                : OptionalLong.empty();
+        return legacyRowCount.orElseGet(() -> new DmlExecution(
+                        session,
+                        sql,
+                        requestId == null ? null : caller.createWriteAttempt(session, requestId, tableName.get()),
+                        () -> planner.apply(readCurrentTime()))
+                .commitStatement());
     }
 }

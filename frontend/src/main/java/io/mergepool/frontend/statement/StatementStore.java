@@ -28,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -136,6 +137,25 @@ public final class StatementStore {
                 store,
                 getPartitionPrefix(hash.asInt()) + getTenantDirectory(tenantName) + PRODUCERS_DIRECTORY + hash,
                 clock);
+    }
+
+    /**
+     * Returns the row count of a statement that was completed before format version 4, or nothing if it has no effect from then.
+     * Throws INVALID_ARGUMENT if it was begun and not completed, because running it again could change a row twice.
+     */
+    public OptionalLong findLegacyRowCount(String tenantName, RequestId requestId) {
+        StoredRecord stored = readRecord(getRecordKey(tenantName, requestId));
+        if (stored == null || isExpired(stored.record()) || stored.record().hasAbort()) {
+            return OptionalLong.empty();
+        }
+        if (!stored.record().hasCompletedRowCount()) {
+            throw new MergepoolException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "A release before 0.4.0 began the statement with batch_number=%d and may have applied a part of it. Check table %s, and use a new batch number for the rest"
+                            .formatted(
+                                    requestId.getBatchNumber(), stored.record().getTableName()));
+        }
+        return OptionalLong.of(stored.record().getCompletedRowCount());
     }
 
     String getRecordKey(String tenantName, RequestId requestId) {

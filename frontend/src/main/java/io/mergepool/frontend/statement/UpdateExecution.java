@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.StatementRecord;
 import io.mergepool.query.Session;
@@ -155,9 +154,7 @@ public final class UpdateExecution {
      */
     private void prepareCommit(StatementRecord.Builder proposal) {
         try {
-            if (SafetyRule.BATCH_NUMBER_IS_STORED_BEFORE_RECORD.isEnforced()) {
-                writeBatchNumber(proposal.build());
-            }
+            writeBatchNumber(proposal.build());
             if (requestId == null || decision.mayBeAborted()) {
                 cancellationReader.get().join();
             }

@@ -4,7 +4,6 @@ import io.grpc.Context;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
-import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRecord;
 import io.mergepool.protocol.CommitRequest;
@@ -12,8 +11,6 @@ import io.mergepool.protocol.FailedAttempts;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.query.ChangeSet;
 import io.mergepool.query.Session;
-import io.mergepool.query.TableDefinition;
-import io.mergepool.query.TableRows;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -43,18 +40,12 @@ public record WriteAttempt(
                 && SafetyRule.FINAL_ERROR_OF_BLIND_WRITE_IS_LOGGED.isEnforced();
     }
 
-    /** @param contentId {@link #requestId} with the fingerprint of {@code rows} */
-    CompletableFuture<Void> commitIngest(TableDefinition table, RowBatch rows, RequestId contentId) {
-        CommitRecord.Builder header = createHeader();
-        header.getRequestBuilder().setTableId(table.tableId());
-        header.getOutcomeBuilder().setRowCount(rows.rowCount());
+    /** @param contentId {@link #requestId} with the fingerprint of the rows in {@code changes} */
+    CompletableFuture<CommitOutcome> commitIngest(ChangeSet changes, CommitRecord header, RequestId contentId) {
         return commitUnlessEnded(
-                        header,
-                        record -> session.commitRecord(
-                                List.of(new TableRows(table, rows)),
-                                contentId,
-                                CommitRequest.newBuilder().setRecord(record).build()))
-                .thenRun(() -> {});
+                createHeader().mergeFrom(header),
+                record -> changes.commitChanges(
+                        contentId, CommitRequest.newBuilder().setRecord(record).build()));
     }
 
     /**
@@ -106,13 +97,6 @@ public record WriteAttempt(
     /** Returns the failures, or the outcome of an attempt that was committed. */
     CompletableFuture<CommitOutcome> commitStatementFailure() {
         return commitHeader(createFailureHeader());
-    }
-
-    /** Leaves the statement to its StatementRecord, unless an attempt was committed. */
-    CompletableFuture<CommitOutcome> commitUseOfStatementRecord() {
-        return commitUnlessEnded(
-                createHeader().setOutcome(CommitOutcome.newBuilder().setUsesStatementRecord(true)),
-                record -> commitHeader(record.toBuilder()));
     }
 
     private CompletableFuture<CommitOutcome> commitHeader(CommitRecord.Builder header) {

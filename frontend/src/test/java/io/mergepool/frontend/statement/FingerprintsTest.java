@@ -25,13 +25,27 @@ class FingerprintsTest {
         return new RowBatchBuilder(List.of(ColumnType.BIGINT, ColumnType.VARCHAR));
     }
 
-    private static long hashRows(RowBatch rows) {
-        return Fingerprints.identifyRows(
-                        ID,
-                        List.of(new Column("n", ColumnType.BIGINT, true), new Column("s", ColumnType.VARCHAR, true)),
-                        rows,
-                        Map.of())
-                .getFingerprint();
+    private static long hashRows(RowBatch... batches) {
+        IngestFingerprint fingerprint = new IngestFingerprint(
+                List.of(new Column("n", ColumnType.BIGINT, true), new Column("s", ColumnType.VARCHAR, true)));
+        Arrays.stream(batches).forEach(fingerprint::addRows);
+        return fingerprint.computeHash(Map.of());
+    }
+
+    @Test
+    void doesNotDependOnDivisionIntoBatches() {
+        RowBatch rows = createRows()
+                .appendUpsert(1L, null)
+                .appendTombstone(2L, null)
+                .appendUpsert(null, "a")
+                .appendTombstone(4L, null)
+                .build();
+
+        assertThat(IntStream.range(1, rows.rowCount())
+                        .mapToLong(index -> hashRows(
+                                RowBatches.sliceRows(rows, 0, index),
+                                RowBatches.sliceRows(rows, index, rows.rowCount() - index))))
+                .containsOnly(hashRows(rows));
     }
 
     @Test

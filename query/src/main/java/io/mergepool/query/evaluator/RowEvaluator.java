@@ -2,7 +2,6 @@ package io.mergepool.query.evaluator;
 
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.batch.RowBatch;
-import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.vector.Batch;
@@ -16,8 +15,6 @@ import java.util.function.LongConsumer;
 
 /** Evaluates expressions on batches of at most {@link Batch#MAX_ROW_COUNT} rows outside a query. For one thread. */
 public final class RowEvaluator {
-    /** On an unsliced batch, each call holds several MiB, but a {@link DictionaryKernel} can reuse its results. */
-    private static final int MAX_UNSLICED_TEXT_CALL_COUNT = 4;
 
     private final VectorCompiler compiler;
     private final Batch batch;
@@ -33,26 +30,6 @@ public final class RowEvaluator {
 
     /** Returns the ascending indexes of the rows for which {@code condition} is true. */
     public int[] selectRows(Expression condition, RowBatch rows) {
-        int rowCount = rows.rowCount();
-        if (rowCount <= 1 || TextVolume.countTextCalls(condition) <= MAX_UNSLICED_TEXT_CALL_COUNT) {
-            return evaluateCondition(condition, rows);
-        }
-        // Each operand of AND and OR has its own buffers, so the slice size must account for the whole condition.
-        int sliceRowCount = new TextVolume(List.of(condition)).computeSliceRowCount(batch.wrapRows(rows));
-        int[] matches = new int[rowCount];
-        int matchCount = 0;
-        for (int start = 0; start < rowCount; start += sliceRowCount) {
-            // This throws if the statement has timed out or is cancelled.
-            reserveBytes.accept(0);
-            RowBatch slice = RowBatches.sliceRows(rows, start, Math.min(sliceRowCount, rowCount - start));
-            for (int rowIndex : evaluateCondition(condition, slice)) {
-                matches[matchCount++] = start + rowIndex;
-            }
-        }
-        return Arrays.copyOf(matches, matchCount);
-    }
-
-    private int[] evaluateCondition(Expression condition, RowBatch rows) {
         int[] selection = new int[rows.rowCount()];
         return selection.length == 0
                 ? selection

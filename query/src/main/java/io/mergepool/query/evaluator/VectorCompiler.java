@@ -11,11 +11,15 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses a kernel for each node of an expression. {@link CallKernel} computes what has no faster one. */
 public final class VectorCompiler {
+    /** Sliced separately, each call holds several MiB, but a {@link DictionaryKernel} can reuse more of its results. */
+    private static final int MAX_SEPARATELY_SLICED_CALL_COUNT = 4;
+
     private final LongConsumer reserveBytes;
     private final boolean usesDictionaries;
 
@@ -91,21 +95,37 @@ public final class VectorCompiler {
     }
 
     public VectorPredicate compilePredicate(Expression condition) {
+        // Each operand of AND and OR has its own buffers, so with many calls the slice size must account for all of
+        // them.
+        return TextVolume.countTextCalls(condition) > MAX_SEPARATELY_SLICED_CALL_COUNT
+                ? sliceRows(condition, compileOperands(condition, (_, predicate) -> predicate))
+                : compileOperands(condition, this::sliceRows);
+    }
+
+    private VectorPredicate sliceRows(Expression condition, VectorPredicate predicate) {
+        return TextVolume.hasTextCall(condition)
+                ? new SlicedPredicate(predicate, new TextVolume(List.of(condition)), reserveBytes)
+                : predicate;
+    }
+
+    /** @param decorator is applied to each operand that is neither AND nor OR */
+    private VectorPredicate compileOperands(
+            Expression condition, BiFunction<Expression, VectorPredicate, VectorPredicate> decorator) {
         if (condition instanceof Expression.Call call
                 && (call.function() == ScalarFunction.AND || call.function() == ScalarFunction.OR)) {
-            List<VectorPredicate> operands =
-                    call.arguments().stream().map(this::compilePredicate).toList();
+            List<VectorPredicate> operands = call.arguments().stream()
+                    .map(operand -> compileOperands(operand, decorator))
+                    .toList();
             return call.function() == ScalarFunction.AND
                     ? new Conjunction(operands)
                     : new Disjunction(operands, createBuffers());
         }
         VectorExpression kernel = compileExpression(condition);
-        VectorPredicate predicate = kernel instanceof VectorPredicate test
-                ? test
-                : new TestKernel(kernel, new RangeTest(1, 1, false, false), createBuffers());
-        return TextVolume.hasTextCall(condition)
-                ? new SlicedPredicate(predicate, new TextVolume(List.of(condition)), reserveBytes)
-                : predicate;
+        return decorator.apply(
+                condition,
+                kernel instanceof VectorPredicate test
+                        ? test
+                        : new TestKernel(kernel, new RangeTest(1, 1, false, false), createBuffers()));
     }
 
     private record Conjunction(List<VectorPredicate> operands) implements VectorPredicate {

@@ -176,10 +176,6 @@ final class BindContext {
         countNodes(table.schema().columns().size());
     }
 
-    boolean hasScan() {
-        return !scannedTableIds.isEmpty();
-    }
-
     boolean hasScan(TableDefinition table) {
         return scannedTableIds.contains(table.tableId());
     }

@@ -100,12 +100,7 @@ final class InsertBinder {
                 return chunk.plan();
             }
         };
-        boolean isConstant = !context.hasScan() && !isVolatile(firstPlan) && context.getTimeReadCount() == 0;
-        return new StatementPlan.Insert(
-                hideUnusedColumns(firstPlan),
-                isConstant,
-                context.hasScan(),
-                Iterables.concat(List.of(firstPlan), laterPlans));
+        return new StatementPlan.Insert(hideUnusedColumns(firstPlan), Iterables.concat(List.of(firstPlan), laterPlans));
     }
 
     /** An omitted nullable column is NULL under any name. One that is NOT NULL keeps its name for the error message. */
@@ -117,13 +112,6 @@ final class InsertBinder {
                 .forEach(usedColumns::addColumn);
         usedColumns.addScannedColumns(plan);
         return usedColumns.hideUnusedColumns();
-    }
-
-    /** Other operators may return their rows in any order, which decides among equal keys. */
-    private static boolean isVolatile(PlanNode plan) {
-        return plan instanceof PlanNode.Project project
-                ? isVolatile(project.input())
-                : !(plan instanceof PlanNode.Values);
     }
 
     /** A query counts as one row. */

@@ -82,13 +82,6 @@ final class Subqueries {
         };
     }
 
-    /** Makes all later uses of {@code placeholder} in one plan read the same rows, as those of a {@link Match} always do. */
-    void makeRepeatable(ColumnReference placeholder) {
-        if (findSubquery(placeholder) instanceof Scalar(Relation relation, ColumnReference value)) {
-            subqueriesByPlaceholder.put(placeholder, new Scalar(allocator.makeRepeatable(relation), value));
-        }
-    }
-
     boolean isEmpty() {
         return subqueriesByPlaceholder.isEmpty();
     }

@@ -27,7 +27,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements within the limits whose plans could be far larger than their text. */
 class PlanSizeTest {
@@ -72,21 +71,6 @@ class PlanSizeTest {
 
     private static StatementPlan planStatement(String sql) {
         return planStatement(sql, Collections.singletonList(new Object[0]));
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"> ALL", "= ALL", "<= ANY", "<> ANY"})
-    void quantifiedComparisonOfUpdateKeepsOnlyExtremeValues(String comparison) {
-        StatementPlan.SubqueryMutation mutation = (StatementPlan.SubqueryMutation) ((StatementPlan.QueryMutation)
-                        planStatement("UPDATE wide SET c1 = 0 WHERE c1 %s (SELECT x FROM links)".formatted(comparison)))
-                .shardPlan()
-                .get();
-        List<Object[]> rows = LongStream.range(0, 20_000)
-                .mapToObj(value -> new Object[] {0L, value})
-                .toList();
-
-        assertThat(Expressions.countNodes(mutation.changeFactory().apply(rows).condition()))
-                .isLessThan(20);
     }
 
     private static PlanNode planQuery(String sql) {
@@ -160,7 +144,6 @@ class PlanSizeTest {
 
         assertThat(collectKeys(insert, 4096))
                 .isEqualTo(LongStream.range(0, 12_000).boxed().toList());
-        assertThat(insert.isConstant()).isFalse();
         assertThatThrownBy(() -> planStatement(sql + ", ((SELECT max(id) FROM notes), NULL)"))
                 .hasMessageContaining("with a subquery has more than the limit");
     }

@@ -1,13 +1,12 @@
 package io.mergepool.frontend.statement;
 
-import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
-
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.mergepool.format.TableSchema;
+import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatchBuilder;
-import io.mergepool.protocol.MutationMessage;
-import io.mergepool.query.SqlLimits;
+import io.mergepool.format.batch.RowBatches;
+import io.mergepool.memory.MemoryReservation;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.Call;
 import io.mergepool.query.expression.Expression.ColumnReference;
@@ -24,40 +23,61 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes the changes of one UPDATE or DELETE, one for each row of parameters. Changes of distinct keys commute, so those
- * that differ only in their constants become one entry with arguments, which an owner evaluates as a batch.
+ * Groups the changes of one UPDATE or DELETE, one for each row of parameters. Changes of distinct keys commute, so those that
+ * differ only in their constants become one change with arguments, which is evaluated as a batch.
  */
-final class ChangeEncoder {
-    private static final int MAX_PENDING_BYTES = 2 << 20;
-
-    private final MutationMessage.Builder message = MutationMessage.newBuilder();
-    private final Map<RowChange, List<PendingChange>> pendingChangesByTemplate = new LinkedHashMap<>();
-    private final Set<ByteString> pendingKeys = new HashSet<>();
-    private long pendingBytes;
-    private long sizeBytes;
+final class ChangeGrouper {
+    /**
+     * @param change its columns after those of the table are the arguments
+     * @param keys if there are any, the change applies only to these normalized keys
+     * @param arguments one row for each key
+     */
+    record Group(
+            RowChange change,
+            List<ByteString> keys,
+            @Nullable RowBatch arguments) {}
 
     private record PendingChange(ByteString key, RowChange change, List<Expression> arguments) {}
 
-    private ChangeEncoder() {}
+    private static final int MAX_PENDING_BYTES = 2 << 20;
 
-    /** Omits the changes that no row can match. */
-    static MutationMessage encodeChanges(TableSchema schema, Iterable<RowChange> changes) {
-        ChangeEncoder encoder = new ChangeEncoder();
+    /** The heap size of an expression node, or of {@link Expressions#CHARACTERS_PER_NODE} characters of a constant. */
+    private static final long NODE_BYTES = 64;
+
+    /** The heap size of a key's entry in the sorted list, and of its equality in the scan's condition for each key column. */
+    private static final long KEY_COLUMN_BYTES = 4 * NODE_BYTES;
+
+    private final TableSchema schema;
+    private final MemoryReservation memory;
+    private final List<Group> groups = new ArrayList<>();
+    private final Map<RowChange, List<PendingChange>> pendingChangesByTemplate = new LinkedHashMap<>();
+    private final Set<ByteString> pendingKeys = new HashSet<>();
+    private long pendingBytes;
+
+    private ChangeGrouper(TableSchema schema, MemoryReservation memory) {
+        this.schema = schema;
+        this.memory = memory;
+    }
+
+    /** Returns the groups in the order in which they apply, without the changes that no row can match. */
+    static List<Group> groupChanges(TableSchema schema, Iterable<RowChange> changes, MemoryReservation memory) {
+        ChangeGrouper grouper = new ChangeGrouper(schema, memory);
         for (RowChange change : changes) {
             ScanPlan scan = ScanPlan.create(schema, change.condition());
             List<ByteString> keys = scan.request().getKeysList();
             if (!scan.isEmpty()) {
-                encoder.addChange(
+                grouper.addChange(
                         keys,
                         keys.isEmpty()
                                 ? change
                                 : new RowChange(Expressions.combineConjuncts(scan.conjuncts()), change.assignments()));
             }
         }
-        encoder.flushPendingChanges();
-        return encoder.message.build();
+        grouper.flushPendingChanges();
+        return grouper.groups;
     }
 
     private void addChange(List<ByteString> keys, RowChange change) {
@@ -65,7 +85,7 @@ final class ChangeEncoder {
             flushPendingChanges();
         }
         if (keys.size() != 1) {
-            addEntry(MutationCodec.createEntry(change).addAllKeys(keys));
+            addGroup(new Group(change, keys, null));
             return;
         }
         List<Expression> arguments = new ArrayList<>();
@@ -78,10 +98,10 @@ final class ChangeEncoder {
     }
 
     /** Replaces each constant by an argument, unless its function requires a constant. */
-    private static Expression extractConstants(Expression expression, List<Expression> arguments) {
+    private Expression extractConstants(Expression expression, List<Expression> arguments) {
         if (expression instanceof Constant constant) {
             arguments.add(constant);
-            return new ColumnReference(RowChange.FIRST_ARGUMENT_INDEX + arguments.size() - 1, constant.type());
+            return new ColumnReference(schema.columns().size() + arguments.size() - 1, constant.type());
         }
         if (!(expression instanceof Call call)) {
             return expression;
@@ -100,31 +120,36 @@ final class ChangeEncoder {
 
     private void flushPendingChanges() {
         pendingChangesByTemplate.forEach((template, changes) -> {
-            MutationMessage.Entry.Builder entry =
+            List<ByteString> keys = changes.stream().map(PendingChange::key).toList();
+            addGroup(
                     changes.size() == 1 || changes.getFirst().arguments().isEmpty()
-                            ? MutationCodec.createEntry(changes.getFirst().change())
-                            : MutationCodec.createEntry(template).setArguments(encodeArguments(changes));
-            addEntry(entry.addAllKeys(Lists.transform(changes, PendingChange::key)));
+                            ? new Group(changes.getFirst().change(), keys, null)
+                            : new Group(template, keys, collectArguments(changes)));
         });
         pendingChangesByTemplate.clear();
         pendingKeys.clear();
         pendingBytes = 0;
     }
 
-    private static ByteString encodeArguments(List<PendingChange> changes) {
+    private static RowBatch collectArguments(List<PendingChange> changes) {
         RowBatchBuilder rows =
                 new RowBatchBuilder(Lists.transform(changes.getFirst().arguments(), Expression::type), changes.size());
         changes.forEach(change -> rows.appendValues(Arrays.asList(Calls.evaluateConstants(change.arguments())), false));
-        return MutationCodec.encodeRows(rows.build());
+        return rows.build();
     }
 
-    private void addEntry(MutationMessage.Entry.Builder builder) {
-        MutationMessage.Entry entry = builder.build();
-        message.addEntries(entry);
-        sizeBytes += entry.getSerializedSize();
-        if (sizeBytes > SqlLimits.MAX_MUTATION_BYTES) {
-            throw createInvalidArgument("The statement with its parameters has at least %d bytes; the limit is %d"
-                    .formatted(sizeBytes, SqlLimits.MAX_MUTATION_BYTES));
-        }
+    private void addGroup(Group group) {
+        long nodeCount = group.change()
+                .streamExpressions()
+                .mapToLong(Expressions::measureSize)
+                .sum();
+        long keyBytes = group.keys().stream()
+                .mapToLong(key -> key.size()
+                        + KEY_COLUMN_BYTES * schema.keyColumnIndexes().size())
+                .sum();
+        memory.reserveBytes(NODE_BYTES * nodeCount
+                + keyBytes
+                + (group.arguments() == null ? 0 : RowBatches.estimateSizeBytes(group.arguments())));
+        groups.add(group);
     }
 }
