@@ -78,15 +78,12 @@ def convert_late_cancellation(timeout_seconds: float) -> Iterator[None]:
 
 
 def classify_error(error: Exception) -> str:
-    """Returns refused, unavailable, partly_applied, not_found, unauthenticated or unexpected, as for CANCELLED."""
+    """Returns refused, unavailable, not_found, unauthenticated or unexpected, as for CANCELLED."""
     # pyarrow raises ArrowInvalid for gRPC's RESOURCE_EXHAUSTED.
     if "resource exhausted" in str(error).lower():
         return "refused"
     if isinstance(error, flight.FlightUnavailableError | flight.FlightTimedOutError):
         return "unavailable"
-    # pyarrow has no exception class for gRPC's ABORTED.
-    if "gRPC returned aborted error" in str(error):
-        return "partly_applied"
     if isinstance(error, pyarrow.ArrowKeyError):
         return "not_found"
     if isinstance(error, flight.FlightUnauthenticatedError | flight.FlightUnauthorizedError):

@@ -35,27 +35,17 @@ def check_guarded_subqueries(client: StatementClient, is_stopped: threading.Even
             "counter + 1",
         )
 
-        def increment_counters(clause: str) -> int:
-            """Returns 0 after PARTLY_APPLIED, which an interrupted statement on several rows may get, and otherwise 1."""
-            sql = f"UPDATE {table} SET counter = {clause}"
-            (attempt,) = client.send_request(sql, client.create_statement(sql))
-            client.check_outcome(attempt, ("ok", "partly_applied") if len(keys) > 1 else ("ok",))
-            if attempt["outcome"] == "ok":
-                client.check_value("row_count", [[len(keys)]], attempt["result"])
-            return int(attempt["outcome"] == "ok")
-
-        minimum = 0
         for step in count_steps(30, is_stopped):
-            minimum += sum(pool.map(increment_counters, random.choices(clauses, k=WRITER_COUNT)))
-            sql = f"SELECT count(*) FROM {table} WHERE counter BETWEEN {minimum} AND {step * WRITER_COUNT}"
+            statements = [f"UPDATE {table} SET counter = {clause}" for clause in random.choices(clauses, k=WRITER_COUNT)]
+            for result in pool.map(client.execute_statement, statements):
+                client.check_value("row_count", [[len(keys)]], result)
+            sql = f"SELECT count(*) FROM {table} WHERE counter = {step * WRITER_COUNT}"
             client.check_query("guarded_increments", sql, [(len(keys),)])
-            if minimum < step * WRITER_COUNT:
-                break  # The exact counters are unknown from here on.
 
 
 def check_serial_updates(client: StatementClient, is_stopped: threading.Event) -> None:
-    """Two concurrent updates of one shard, each of which selects the other's result, equal one of their two orders."""
-    with create_table(client, "serial", DEFINITION, 1) as table, ThreadPoolExecutor(2) as pool:
+    """Two concurrent updates, each of which selects the other's result, equal one of their two orders."""
+    with create_table(client, "serial", DEFINITION, random.choice((1, 4))) as table, ThreadPoolExecutor(2) as pool:
         statements = [f"UPDATE {table} SET counter = {1 - value} WHERE counter = {value}" for value in (0, 1)]
         for _ in count_steps(30, is_stopped):
             client.ingest_rows(table, {"id": [0, 1], "counter": [0, 1]})

@@ -18,7 +18,7 @@ from model import Event
 from monitor import Monitor, open_bucket
 from monitor_checker import MAX_GAP_SECONDS, MonitorChecker
 from recorder import Recorder
-from scenario_registry import DEFAULT_SCENARIOS, SCENARIOS, TENANT_SCENARIOS, repeat_scenario
+from scenario_registry import SCENARIOS, TENANT_SCENARIOS, repeat_scenario
 from workload import PROFILES, Workload
 
 
@@ -51,7 +51,7 @@ def record_load(arguments: argparse.Namespace) -> int:
 
 def record_scenarios(arguments: argparse.Namespace) -> int:
     recorder, is_stopped = start_record(arguments, {"kind": "statements_header"})
-    scenarios = [SCENARIOS[name] for name in arguments.scenario or DEFAULT_SCENARIOS]
+    scenarios = [SCENARIOS[name] for name in arguments.scenario or SCENARIOS]
     if arguments.admin_token_file:
         scenarios += [partial(check, arguments.executable, arguments.admin_token_file) for check in TENANT_SCENARIOS]
     recorder.run_tasks([partial(repeat_scenario, scenario, recorder, is_stopped) for scenario in scenarios])

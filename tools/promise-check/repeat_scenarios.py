@@ -54,13 +54,11 @@ def count_changes(client: StatementClient, tables: tuple[str, str]) -> list[int]
 
 
 def check_effect(client: StatementClient, tables: tuple[str, str], attempt: Event) -> None:
-    """A success has changed all rows of one table, PARTLY_APPLIED any rows of one table, and another error none."""
+    """A success has changed all rows of one table, and an error none."""
     change_counts = count_changes(client, tables)
     if attempt["outcome"] == "ok":
         client.check_value("row_count", [[ROW_COUNT]], attempt["result"])
         client.check_value("statement_changes_one_table", [0, ROW_COUNT], change_counts)
-    elif attempt["outcome"] == "partly_applied":
-        client.check_value("partial_statement_changes_one_table", 0, change_counts[0])
     else:
         client.check_value("failed_statement_changes_nothing", [0, 0], change_counts)
 
@@ -83,14 +81,14 @@ def check_request_across_changes(client: StatementClient, table: str, spare: str
             future.result()
         if attempt["outcome"] == "unexpected" and "counter" in attempt["message"] and "COLUMN counter" in changes[0]:
             attempt["outcome"] = "not_found"
-        client.check_outcome(attempt, ("ok", "partly_applied", "not_found"))
+        client.check_outcome(attempt, ("ok", "not_found"))
     elif first_attempt == "abandoned":
         attempt = client.send_once(sql, request, 0.005 * 60 ** random.random())
         client.check_outcome(attempt, ("ok", *RETRIABLE_OUTCOMES))
         apply_changes()
         if attempt["outcome"] != "ok":
             (attempt,) = client.send_request(f"repeat {sql}", request)
-            client.check_outcome(attempt, ("ok", "partly_applied", "not_found"))
+            client.check_outcome(attempt, ("ok", "not_found"))
     else:
         attempt = {"outcome": "ok", "result": client.complete_request(sql, request)}
         apply_changes()

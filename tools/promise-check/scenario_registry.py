@@ -19,7 +19,7 @@ from tenant_scenario import check_open_calls, check_tenant_deletion
 
 Scenario = Callable[[StatementClient, threading.Event], None]
 
-DEFAULT_SCENARIOS: dict[str, Scenario] = {
+SCENARIOS: dict[str, Scenario] = {
     "writes": check_writes,
     "time-keys": scenarios.check_time_keys,
     "anonymous-updates": scenarios.check_anonymous_updates,
@@ -38,15 +38,11 @@ DEFAULT_SCENARIOS: dict[str, Scenario] = {
     "refused-writes": check_refused_writes,
     "refused-versions": check_refused_versions,
     "blind-history": partial(record_history, BLIND_STEPS),
-}
-# These fail while statements and truncations commit shard by shard, so they run only on request.
-STATEMENT_ORDER_SCENARIOS: dict[str, Scenario] = {
     "statement-history": partial(record_history, BLIND_STEPS + STATEMENT_STEPS),
     "truncation-order": check_truncation_order,
     "write-skew": check_write_skew,
     "feed-beside-update": check_feed_beside_update,
 }
-SCENARIOS = DEFAULT_SCENARIOS | STATEMENT_ORDER_SCENARIOS
 # These also take the mergepool command and the admin token's file, as their first arguments.
 TENANT_SCENARIOS = (check_tenant_deletion, check_open_calls)
 

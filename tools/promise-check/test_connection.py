@@ -20,10 +20,6 @@ class ConnectionTest(unittest.TestCase):
         self.assertEqual("unexpected", classify_cancellation(timeout_seconds=3600))
         self.assertEqual("unavailable", classify_cancellation(timeout_seconds=0))
 
-    def test_recognizes_a_partly_applied_statement(self) -> None:
-        error = pyarrow.ArrowException("gRPC returned aborted error, with message: The statement changed 99 rows")
-        self.assertEqual("partly_applied", classify_error(error))
-
     def test_decodes_a_field_after_a_long_one(self) -> None:
         message = encode_field(1, bytes(70_000)) + encode_field(2, b"handle")
         self.assertEqual(b"handle", decode_field(message, 2))

@@ -53,7 +53,7 @@ record StatementRunner(MergepoolClient client, PrintWriter output, String produc
             }
             throw new MergepoolException(
                     error.getCode(),
-                    "%s. The statement that starts on line %d may be partly applied; to complete it, repeat its exact text with --producer-id %s --batch-number %d"
+                    "%s. The statement that starts on line %d may have been applied; to apply it exactly once, repeat its exact text with --producer-id %s --batch-number %d"
                             .formatted(error.getMessage(), statement.lineNumber(), producerId, batchNumber),
                     error);
         }

@@ -14,7 +14,7 @@ final class SqlExceptions {
     private static final String ERROR_CODE_TRAILER = "mergepool-error-code";
 
     /** The SQLSTATEs with which the node refuses a request before it changes anything. */
-    private static final Set<String> REFUSAL_STATES = Set.of("42000", "28000", "0A000");
+    private static final Set<String> REFUSAL_STATES = Set.of("42000", "28000", "0A000", "53000");
 
     private SqlExceptions() {}
 
@@ -57,13 +57,13 @@ final class SqlExceptions {
         };
     }
 
-    /** Translates the error of a write that was sent. Even backpressure may follow its application on some shards. */
+    /** Translates the error of a write that was sent. */
     static SQLException translateWriteError(Exception error) {
         SQLException translated = translateError(error);
         return REFUSAL_STATES.contains(String.valueOf(translated.getSQLState()))
                 ? translated
                 : new SQLException(
-                        translated.getMessage() + ". The write may be partly or wholly applied", "08007", error);
+                        translated.getMessage() + ". The write may have been applied", "08007", error);
     }
 
     static SQLFeatureNotSupportedException createUnsupported(String feature) {

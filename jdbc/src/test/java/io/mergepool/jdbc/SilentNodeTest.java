@@ -120,8 +120,7 @@ class SilentNodeTest {
 
     @ParameterizedTest
     @CsvSource({
-        "RESOURCE_EXHAUSTED, RETRY_LATER, The backlog is full, 08007",
-        "ABORTED, PARTLY_APPLIED, The query was cancelled, 08007",
+        "RESOURCE_EXHAUSTED, RETRY_LATER, The backlog is full, 53000",
         "INTERNAL, INTERNAL, A defect, 08007",
         "UNKNOWN, , channel closed, 08007",
         "RESOURCE_EXHAUSTED, , gRPC message exceeds maximum size 67108864, 42000",

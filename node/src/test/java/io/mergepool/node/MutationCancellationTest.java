@@ -1,5 +1,9 @@
 package io.mergepool.node;
 
+import java.util.function.Predicate;
+import io.mergepool.protocol.QueryStatus;
+import io.mergepool.protocol.QuerySelection;
+import io.mergepool.protocol.AdminServiceGrpc;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Context;
@@ -25,7 +29,7 @@ class MutationCancellationTest {
     /** The statement would run until its timeout of 300 s. One of the two coordinators is the shard's owner. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
-    void ownerStopsCheckingUpdateThatClientHasCancelled(int coordinatorIndex, @TempDir Path directory)
+    void stopsEvaluatingUpdateThatClientHasCancelled(int coordinatorIndex, @TempDir Path directory)
             throws Exception {
         try (TestGroup group = new TestGroup(directory)) {
             StorageNode owner = group.startNode("a");
@@ -45,23 +49,22 @@ class MutationCancellationTest {
                             coordinator.execute(sql);
                         }),
                         Thread::startVirtualThread);
-                waitUntilEvaluating(true);
+                waitUntil(group, statements -> statements.stream().anyMatch(statement -> statement.getProgress().getEvaluationCount() > 0));
+                // The evaluation reads the row and reaches the condition in this time.
+                Thread.sleep(Duration.ofSeconds(2));
             }
 
-            waitUntilEvaluating(false);
+            waitUntil(group, List::isEmpty);
             assertThat(client.queryRows("SELECT count(body) FROM notes")).containsExactly(List.of(1L));
         }
     }
 
-    private static void waitUntilEvaluating(boolean isExpected) throws InterruptedException {
-        while (isEvaluating() != isExpected) {
+    private static void waitUntil(TestGroup group, Predicate<List<QueryStatus>> condition) throws InterruptedException {
+        while (!condition.test(group.getAdmin()
+                .callAdmin(AdminServiceGrpc.getSelectQueriesMethod(), QuerySelection.getDefaultInstance())
+                .getQueriesList())) {
             Thread.sleep(Duration.ofMillis(50));
         }
     }
 
-    private static boolean isEvaluating() {
-        return Thread.getAllStackTraces().values().stream()
-                .flatMap(Arrays::stream)
-                .anyMatch(frame -> frame.getClassName().equals(MutationEvaluator.class.getName()));
-    }
 }

@@ -20,7 +20,7 @@ class OwnTableDeleteTest {
     @TempDir
     private Path directory;
 
-    /** Rows 1 to 20 have the missing parents 101 to 120. Meanwhile, parent 104 is inserted and row 3 is assigned to it. */
+    /** Rows 1 to 20 have the missing parents 101 to 120. Meanwhile, parent 104 is inserted and row 3 is assigned to it, so the second evaluation keeps rows 3 and 4. */
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -40,10 +40,10 @@ class OwnTableDeleteTest {
                 client.execute("INSERT INTO t VALUES (3, 104)");
             });
 
-            assertThat(client.executeWithId("p", 1, sql)).isEqualTo(19);
+            assertThat(client.executeWithId("p", 1, sql)).isEqualTo(18);
 
             assertThat(client.queryRows("SELECT k, parent FROM t ORDER BY k"))
-                    .containsExactly(List.of(3, 104), List.of(104, 104));
+                    .containsExactly(List.of(3, 104), List.of(4, 104), List.of(104, 104));
             assertThat(client.executeWithId("p", 2, sql)).isZero();
         }
     }

@@ -85,10 +85,8 @@ class RetriesTest {
         String create = "CREATE TABLE u (k BIGINT PRIMARY KEY, at TIMESTAMP)";
         String insert = "INSERT INTO u VALUES (1, now()), (2, now())";
         first.execute(create);
-        AtomicBoolean hasStatementRecord = new AtomicBoolean();
-        group.runBeforeNextStatementRecord(() -> hasStatementRecord.set(true));
         assertThat(first.executeWithId("p", 7, insert)).isEqualTo(2);
-        assertThat(hasStatementRecord).isFalse();
+        assertThat(group.listKeys()).noneMatch(key -> key.contains("/statements/"));
         List<List<Object>> rows = first.queryRows("SELECT * FROM u ORDER BY k");
 
         assertThat(second.executeWithId("p", 7, insert)).isEqualTo(2);
@@ -179,6 +177,7 @@ class RetriesTest {
         first.execute("INSERT INTO excluded VALUES (7)");
         assertThat(second.executeWithId("p", 0, insert)).isZero();
         interruptStatement(update);
+        assertThat(first.executeWithId("p", 1, update)).isEqualTo(99);
         first.execute("DROP TABLE excluded");
 
         assertThat(second.executeWithId("p", 1, update)).isEqualTo(99);
@@ -225,7 +224,7 @@ class RetriesTest {
     }
 
     @Test
-    void appliesStatementsThatAreLargerThanAPart() {
+    void appliesStatementsOfManyMegabytes() {
         group.drainNode("b");
         first.execute("CREATE TABLE pages (k BIGINT PRIMARY KEY, n INT, body VARCHAR) WITH (shard_count = 1)");
         String body = "x".repeat(200_000);
@@ -242,9 +241,7 @@ class RetriesTest {
         assertThat(first.queryRows("SELECT count(*), min(n), max(n) FROM pages"))
                 .containsExactly(List.of(100L, 3, 3));
         assertThat(first.execute("DELETE FROM pages WHERE body || k IN (SELECT body || k FROM pages WHERE k < 60)"))
-                .as("a subquery whose result is too large for constants")
                 .isEqualTo(60);
-        assertThat(group.listKeys()).noneMatch(key -> key.contains("/parts/"));
     }
 
     @Test
@@ -304,12 +301,10 @@ class RetriesTest {
         assertTotals(1, 1000);
     }
 
-    /** Format version 1 had no records. */
     @Test
-    void acknowledgesARepeatWithoutARecordAtTheBacklogBound() {
+    void acknowledgesARepeatAtTheBacklogBound() {
         String sql = "UPDATE t SET n = n + 2000000000";
         first.executeWithId("p", 1, sql);
-        group.deleteKeys(key -> key.contains("/statements/"));
         fillBacklog();
 
         assertThat(second.executeWithId("p", 1, sql)).isEqualTo(100);

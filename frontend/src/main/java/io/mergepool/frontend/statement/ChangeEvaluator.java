@@ -133,6 +133,7 @@ final class ChangeEvaluator {
     }
 
     private void addRows(TableDefinition table, RowBatch rows) {
+        RowValidator.checkRowSizes(rows);
         statement.addRowCount(rows.rowCount());
         changes.addRows(table, rows);
         rowCount += rows.rowCount();

@@ -1,5 +1,6 @@
 package io.mergepool.frontend.statement;
 
+import io.mergepool.format.batch.RowBatches;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import io.mergepool.common.ErrorReason;
@@ -26,7 +27,32 @@ public final class RowValidator {
         }
     }
 
-    static void checkColumn(TableSchema schema, int columnIndex, RowBatch rows, IntFunction<String> describeRow) {
+    /** Throws if one of {@code rows} exceeds a commit record. The columns of a computed row can share one value. */
+    static void checkRowSizes(RowBatch rows) {
+        if (RowBatches.estimateSizeBytes(rows) > SqlLimits.MAX_WRITE_BYTES) {
+            for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
+                checkSize(estimateRowBytes(rows, rowIndex), SqlLimits.MAX_WRITE_BYTES);
+            }
+        }
+    }
+
+    static void checkSize(long sizeBytes, long maxBytes) {
+        if (sizeBytes > maxBytes) {
+            throw createInvalidArgument("A changed row has %d bytes; the limit is %d".formatted(sizeBytes, maxBytes));
+        }
+    }
+
+    static long estimateRowBytes(RowBatch rows, int rowIndex) {
+        long sizeBytes = 0;
+        for (ColumnVector column : rows.columns()) {
+            sizeBytes += column instanceof BytesVector bytes
+                    ? Integer.BYTES + (bytes.isNull(rowIndex) ? 0 : bytes.getEnd(rowIndex) - bytes.getStart(rowIndex))
+                    : Long.BYTES;
+        }
+        return sizeBytes;
+    }
+
+    private static void checkColumn(TableSchema schema, int columnIndex, RowBatch rows, IntFunction<String> describeRow) {
         Column column = schema.columns().get(columnIndex);
         ColumnVector vector = rows.columns().get(columnIndex);
         if (!column.isNullable() && vector.nulls() != null) {

@@ -41,14 +41,7 @@ final class RowVersions {
 
     private record Version(RowBatch batch, int rowIndex) {
         long estimateSizeBytes() {
-            long sizeBytes = 0;
-            for (ColumnVector column : batch.columns()) {
-                sizeBytes += column instanceof BytesVector bytes
-                        ? Integer.BYTES
-                                + (bytes.isNull(rowIndex) ? 0 : bytes.getEnd(rowIndex) - bytes.getStart(rowIndex))
-                        : Long.BYTES;
-            }
-            return sizeBytes;
+            return RowValidator.estimateRowBytes(batch, rowIndex);
         }
     }
 
@@ -63,11 +56,8 @@ final class RowVersions {
 
     /** The caller halves a batch that fails, so a client sees this error only for a single row. */
     private void checkSize(long sizeBytes) {
-        long maxBytes = Math.max(candidateBytes, versions.length == 1 ? SqlLimits.MAX_WRITE_BYTES : MAX_BATCH_BYTES);
-        if (sizeBytes > maxBytes) {
-            throw SqlErrors.createInvalidArgument(
-                    "A changed row has %d bytes; the limit is %d".formatted(sizeBytes, maxBytes));
-        }
+        RowValidator.checkSize(
+                sizeBytes, Math.max(candidateBytes, versions.length == 1 ? SqlLimits.MAX_WRITE_BYTES : MAX_BATCH_BYTES));
     }
 
     /** Makes {@code rows}, whose arrays have at most {@code heapBytes}, the values of the candidates at {@code rowIndexes}. */

@@ -16,7 +16,7 @@ import java.util.List;
 /** Evaluates an expression of one text column once for each dictionary entry that occurs, instead of for each row. */
 final class DictionaryKernel implements VectorExpression {
     /** Above this size, the remembered results are discarded before the next batch. */
-    private static final int MAX_RESULT_BYTES = 4 << 20;
+    private final int maxResultBytes;
 
     private final VectorExpression column;
     private final VectorExpression expression;
@@ -28,6 +28,7 @@ final class DictionaryKernel implements VectorExpression {
 
     /** @param expression reads the text as column 0 */
     DictionaryKernel(VectorExpression column, VectorExpression expression, ColumnType type, VectorCompiler compiler) {
+        this.maxResultBytes = compiler.getMaxDictionaryResultBytes();
         this.column = column;
         this.expression = expression;
         this.memo = new DictionaryMemo(compiler.getReservation());
@@ -47,7 +48,7 @@ final class DictionaryKernel implements VectorExpression {
         }
         // The last offset belongs to no entry, so its index can stand for NULL.
         int nullCode = text.offsets().length - 1;
-        if (memo.getClearCount() != knownClearCount || entryResults.getSizeBytes() > MAX_RESULT_BYTES) {
+        if (memo.getClearCount() != knownClearCount || entryResults.getSizeBytes() > maxResultBytes) {
             knownClearCount = memo.getClearCount();
             Arrays.fill(resultNumbers, 0, nullCode + 1, 0);
             entryResults.clearRows(true);

@@ -17,24 +17,31 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses a kernel for each node of an expression. {@link CallKernel} computes what has no faster one. */
 public final class VectorCompiler {
-    /** Sliced separately, each call holds several MiB, but a {@link DictionaryKernel} can reuse more of its results. */
+    private static final int MAX_DICTIONARY_RESULT_BYTES = 4 << 20;
+
+    /** Each of this many text calls in a condition may hold several MiB. */
     private static final int MAX_SEPARATELY_SLICED_CALL_COUNT = 4;
 
     private final LongConsumer reserveBytes;
-    private final boolean usesDictionaries;
+    /** The size of the results that each {@link DictionaryKernel} remembers, or 0 for no such kernel. */
+    private final int maxDictionaryResultBytes;
 
     /** @param reserveBytes is called before a kernel's buffers grow */
     public VectorCompiler(LongConsumer reserveBytes) {
-        this(reserveBytes, true);
+        this(reserveBytes, MAX_DICTIONARY_RESULT_BYTES);
     }
 
-    private VectorCompiler(LongConsumer reserveBytes, boolean usesDictionaries) {
+    private VectorCompiler(LongConsumer reserveBytes, int maxDictionaryResultBytes) {
         this.reserveBytes = reserveBytes;
-        this.usesDictionaries = usesDictionaries;
+        this.maxDictionaryResultBytes = maxDictionaryResultBytes;
     }
 
     LongConsumer getReservation() {
         return reserveBytes;
+    }
+
+    int getMaxDictionaryResultBytes() {
+        return maxDictionaryResultBytes;
     }
 
     ScanBuffers createBuffers() {
@@ -61,13 +68,13 @@ public final class VectorCompiler {
         if (tested != null) {
             return new TestKernel(compileExpression(tested.value()), tested.test(), createBuffers());
         }
-        Expression.ColumnReference column = usesDictionaries ? findOnlyTextColumn(call) : null;
+        Expression.ColumnReference column = maxDictionaryResultBytes > 0 ? findOnlyTextColumn(call) : null;
         if (column != null) {
             Expression ofEntry =
                     Expressions.replaceColumns(call, _ -> new Expression.ColumnReference(0, column.type()));
             return new DictionaryKernel(
                     compileColumn(column.index()),
-                    new VectorCompiler(reserveBytes, false).compileExpression(ofEntry),
+                    new VectorCompiler(reserveBytes, 0).compileExpression(ofEntry),
                     call.type(),
                     this);
         }
@@ -95,11 +102,13 @@ public final class VectorCompiler {
     }
 
     public VectorPredicate compilePredicate(Expression condition) {
-        // Each operand of AND and OR has its own buffers, so with many calls the slice size must account for all of
-        // them.
-        return TextVolume.countTextCalls(condition) > MAX_SEPARATELY_SLICED_CALL_COUNT
-                ? sliceRows(condition, compileOperands(condition, (_, predicate) -> predicate))
-                : compileOperands(condition, this::sliceRows);
+        int callCount = TextVolume.countTextCalls(condition);
+        if (callCount <= MAX_SEPARATELY_SLICED_CALL_COUNT) {
+            return compileOperands(condition, this::sliceRows);
+        }
+        // Each operand of AND and OR has its own buffers, so all calls share one slice size and one budget. A buffer grows by doubling.
+        VectorCompiler compiler = new VectorCompiler(reserveBytes, maxDictionaryResultBytes / 2 / callCount);
+        return sliceRows(condition, compiler.compileOperands(condition, (_, predicate) -> predicate));
     }
 
     private VectorPredicate sliceRows(Expression condition, VectorPredicate predicate) {
