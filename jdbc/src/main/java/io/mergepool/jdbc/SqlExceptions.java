@@ -62,8 +62,7 @@ final class SqlExceptions {
         SQLException translated = translateError(error);
         return REFUSAL_STATES.contains(String.valueOf(translated.getSQLState()))
                 ? translated
-                : new SQLException(
-                        translated.getMessage() + ". The write may have been applied", "08007", error);
+                : new SQLException(translated.getMessage() + ". The write may have been applied", "08007", error);
     }
 
     static SQLFeatureNotSupportedException createUnsupported(String feature) {

@@ -1,20 +1,18 @@
 package io.mergepool.node;
 
-import java.util.function.Predicate;
-import io.mergepool.protocol.QueryStatus;
-import io.mergepool.protocol.QuerySelection;
-import io.mergepool.protocol.AdminServiceGrpc;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Context;
 import io.mergepool.client.MergepoolClient;
-import io.mergepool.shard.write.MutationEvaluator;
+import io.mergepool.protocol.AdminServiceGrpc;
+import io.mergepool.protocol.QuerySelection;
+import io.mergepool.protocol.QueryStatus;
 import io.mergepool.testsupport.SlowTest;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Timeout;
@@ -29,8 +27,7 @@ class MutationCancellationTest {
     /** The statement would run until its timeout of 300 s. One of the two coordinators is the shard's owner. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
-    void stopsEvaluatingUpdateThatClientHasCancelled(int coordinatorIndex, @TempDir Path directory)
-            throws Exception {
+    void stopsEvaluatingUpdateThatClientHasCancelled(int coordinatorIndex, @TempDir Path directory) throws Exception {
         try (TestGroup group = new TestGroup(directory)) {
             StorageNode owner = group.startNode("a");
             String token = group.createTenant("shop");
@@ -49,7 +46,10 @@ class MutationCancellationTest {
                             coordinator.execute(sql);
                         }),
                         Thread::startVirtualThread);
-                waitUntil(group, statements -> statements.stream().anyMatch(statement -> statement.getProgress().getEvaluationCount() > 0));
+                waitUntil(
+                        group,
+                        statements -> statements.stream()
+                                .anyMatch(statement -> statement.getProgress().getEvaluationCount() > 0));
                 // The evaluation reads the row and reaches the condition in this time.
                 Thread.sleep(Duration.ofSeconds(2));
             }
@@ -66,5 +66,4 @@ class MutationCancellationTest {
             Thread.sleep(Duration.ofMillis(50));
         }
     }
-
 }

@@ -1,12 +1,12 @@
 package io.mergepool.frontend.statement;
 
-import io.mergepool.format.batch.RowBatches;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import io.mergepool.common.ErrorReason;
 import io.mergepool.format.Column;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.query.SqlLimits;
@@ -52,7 +52,8 @@ public final class RowValidator {
         return sizeBytes;
     }
 
-    private static void checkColumn(TableSchema schema, int columnIndex, RowBatch rows, IntFunction<String> describeRow) {
+    private static void checkColumn(
+            TableSchema schema, int columnIndex, RowBatch rows, IntFunction<String> describeRow) {
         Column column = schema.columns().get(columnIndex);
         ColumnVector vector = rows.columns().get(columnIndex);
         if (!column.isNullable() && vector.nulls() != null) {

@@ -4,11 +4,8 @@ import io.mergepool.format.ColumnType;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.format.batch.RowBatches;
-import io.mergepool.format.vector.BytesVector;
-import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.query.SqlLimits;
-import io.mergepool.query.value.SqlErrors;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +54,8 @@ final class RowVersions {
     /** The caller halves a batch that fails, so a client sees this error only for a single row. */
     private void checkSize(long sizeBytes) {
         RowValidator.checkSize(
-                sizeBytes, Math.max(candidateBytes, versions.length == 1 ? SqlLimits.MAX_WRITE_BYTES : MAX_BATCH_BYTES));
+                sizeBytes,
+                Math.max(candidateBytes, versions.length == 1 ? SqlLimits.MAX_WRITE_BYTES : MAX_BATCH_BYTES));
     }
 
     /** Makes {@code rows}, whose arrays have at most {@code heapBytes}, the values of the candidates at {@code rowIndexes}. */

@@ -106,7 +106,8 @@ public final class VectorCompiler {
         if (callCount <= MAX_SEPARATELY_SLICED_CALL_COUNT) {
             return compileOperands(condition, this::sliceRows);
         }
-        // Each operand of AND and OR has its own buffers, so all calls share one slice size and one budget. A buffer grows by doubling.
+        // Each operand of AND and OR has its own buffers, so all calls share one slice size and one budget. A buffer
+        // grows by doubling.
         VectorCompiler compiler = new VectorCompiler(reserveBytes, maxDictionaryResultBytes / 2 / callCount);
         return sliceRows(condition, compiler.compileOperands(condition, (_, predicate) -> predicate));
     }
