@@ -556,13 +556,13 @@ class NameChangeTest {
         }
     }
 
-    /** An ingest above 64 MiB does not retain its batches, so it cannot resolve its names again. */
+    /** An ingest that converts more than 16 MiB does not retain its batches, so it cannot resolve its names again. */
     @Test
-    void ingestInPartsDependsOnlyOnNamesOfItsColumns() throws Exception {
-        first.execute("CREATE TABLE t (k INT PRIMARY KEY, body VARCHAR, note VARCHAR)");
+    void largeIngestDependsOnlyOnNamesOfItsColumns() throws Exception {
+        first.execute("CREATE TABLE t (k INT PRIMARY KEY, body INT, note INT)");
 
         ingestWhileReplacingColumn("note");
-        assertThat(second.queryRows("SELECT body FROM t WHERE note IS NULL")).containsExactly(List.of("last"));
+        assertThat(second.queryRows("SELECT body FROM t WHERE note IS NULL")).containsExactly(List.of(7));
 
         assertThatThrownBy(() -> ingestWhileReplacingColumn("body"))
                 .hasMessageContaining("Column body of table t was replaced");
@@ -571,9 +571,9 @@ class NameChangeTest {
     private void ingestWhileReplacingColumn(String columnName) throws Exception {
         try (OpenIngest ingest = new OpenIngest(firstNode, token, "t")) {
             second.execute("ALTER TABLE t DROP COLUMN " + columnName);
-            second.execute("ALTER TABLE t ADD COLUMN %s VARCHAR".formatted(columnName));
-            Collections.nCopies(64, "x".repeat(1 << 20)).forEach(ingest::sendRow);
-            ingest.sendRow("last");
+            second.execute("ALTER TABLE t ADD COLUMN %s INT".formatted(columnName));
+            Collections.nCopies(20, " ".repeat(1_000_000) + "1").forEach(ingest::sendRow);
+            ingest.sendRow("7");
             ingest.finishIngest();
         }
     }

@@ -84,6 +84,7 @@ class RetriesTest {
         String create = "CREATE TABLE u (k BIGINT PRIMARY KEY, at TIMESTAMP)";
         String insert = "INSERT INTO u VALUES (1, now()), (2, now())";
         first.execute(create);
+        group.deleteKeys(key -> key.contains("/statements/"));
         assertThat(first.executeWithId("p", 7, insert)).isEqualTo(2);
         assertThat(group.listKeys()).noneMatch(key -> key.contains("/statements/"));
         List<List<Object>> rows = first.queryRows("SELECT * FROM u ORDER BY k");

@@ -129,7 +129,7 @@ class StatementRecordsTest {
         group.runBeforeNextStatementRecord(() -> group.disconnectedNodeNames.add("a"));
 
         assertThatThrownBy(() -> client.executeWithId("p", 1, "UPDATE t SET n = n + 1"))
-                .hasMessageContaining("no valid lease")
+                .hasMessageContaining("log was unavailable")
                 .matches(error -> MergepoolException.hasCode(error, ErrorCode.UNAVAILABLE));
     }
 

@@ -12,10 +12,10 @@ import io.mergepool.query.TableDefinition;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.ColumnReference;
 import io.mergepool.query.expression.Expressions;
+import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.query.plan.JoinKind;
 import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.plan.RowChange;
-import io.mergepool.query.scan.ScanPlan;
 import io.mergepool.query.value.ColumnNames;
 import io.mergepool.sql.optimize.Simplifier;
 import io.mergepool.sql.parse.StatementSyntax;
@@ -24,9 +24,11 @@ import io.mergepool.sql.relation.Relation;
 import io.mergepool.sql.relation.Relations;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -104,8 +106,18 @@ final class MutationBinder {
         return createUnsupported("A batch of parameter rows for an UPDATE or DELETE that reads other rows");
     }
 
+    /** Returns whether each key column must equal a constant. */
     private boolean selectsOneKey(RowChange change) {
-        return ScanPlan.create(table.schema(), change.condition()).request().getKeysCount() == 1;
+        Set<Integer> fixedColumnIndexes = new HashSet<>();
+        for (Expression conjunct : Expressions.splitConjuncts(change.condition())) {
+            if (conjunct instanceof Expression.Call call
+                    && call.function() == ScalarFunction.EQUAL
+                    && call.arguments().getFirst() instanceof ColumnReference column
+                    && call.arguments().getLast() instanceof Expression.Constant) {
+                fixedColumnIndexes.add(column.index());
+            }
+        }
+        return fixedColumnIndexes.containsAll(table.schema().keyColumnIndexes());
     }
 
     /** If several rows of the FROM clause match one of the table, an arbitrary one is used. */
