@@ -112,7 +112,7 @@ def check_many_producers(client: StatementClient, is_stopped: threading.Event) -
 
 
 def check_large_statements(client: StatementClient, is_stopped: threading.Event) -> None:
-    """Statements of 40 MB are applied in parts, and each part exactly once."""
+    """Statements of 40 MB are applied exactly once."""
     definition, row_count = "(id BIGINT PRIMARY KEY, counter BIGINT, payload VARCHAR)", 5000
     with create_table(client, "large", definition, random.randint(1, 2)) as table:
         for first_key in range(0, row_count, 500):

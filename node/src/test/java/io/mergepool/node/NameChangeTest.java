@@ -569,7 +569,7 @@ class NameChangeTest {
     }
 
     private void ingestWhileReplacingColumn(String columnName) throws Exception {
-        try (OpenIngest ingest = new OpenIngest(firstNode, token, "t")) {
+        try (OpenIngest ingest = new OpenIngest(firstNode, token, "t", "0")) {
             second.execute("ALTER TABLE t DROP COLUMN " + columnName);
             second.execute("ALTER TABLE t ADD COLUMN %s INT".formatted(columnName));
             Collections.nCopies(20, " ".repeat(1_000_000) + "1").forEach(ingest::sendRow);

@@ -25,13 +25,17 @@ final class OpenIngest implements AutoCloseable {
     private final FlightClient.ClientStreamListener stream;
 
     OpenIngest(StorageNode node, String token, String tableName) throws Exception {
+        this(node, token, tableName, "ingested");
+    }
+
+    OpenIngest(StorageNode node, String token, String tableName, String firstBody) throws Exception {
         client = FlightClient.builder(allocator, new Location("grpc://" + node.getAddress()))
                 .build();
         CallOption credentials = new CredentialCallOption(new BearerCredentialWriter(token));
         IntVector keys = new IntVector("k", allocator);
         VarCharVector bodies = new VarCharVector("body", allocator);
         keys.setSafe(0, 1);
-        bodies.setSafe(0, "ingested".getBytes(StandardCharsets.UTF_8));
+        bodies.setSafe(0, firstBody.getBytes(StandardCharsets.UTF_8));
         rows = new VectorSchemaRoot(List.of(keys, bodies));
         rows.setRowCount(1);
         client.listActions(credentials).forEach(_ -> {});
