@@ -6,8 +6,6 @@ import io.mergepool.common.EventLoop;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.ledger.LedgerBlockCache;
-import io.mergepool.shard.ledger.SkippedKeyCache;
-import io.mergepool.shard.write.TenantPermits;
 import io.mergepool.store.RetryingStore;
 import java.time.Duration;
 import java.util.Collection;
@@ -20,10 +18,6 @@ import java.util.function.Supplier;
 
 /** What all state machines of one host share. Unless stated otherwise, they and this class run on the event loop. */
 public final class HostContext {
-    /** A scan copies every row that it tests. More of them allocate faster than a small node's collector frees. */
-    private static final int MUTATION_SCANS_PER_TENANT = 4;
-
-    private static final int MUTATION_PARTS_PER_TENANT = 2;
 
     public final ShardHostConfiguration configuration;
     public final ShardHostEnvironment environment;
@@ -32,9 +26,6 @@ public final class HostContext {
     public final HostMetrics metrics;
     public final String nodeId;
     public final LedgerBlockCache ledgerBlocks;
-    public final SkippedKeyCache skippedKeys = new SkippedKeyCache();
-    public final TenantPermits mutationScanPermits = new TenantPermits(this, MUTATION_SCANS_PER_TENANT);
-    public final TenantPermits mutationPartPermits = new TenantPermits(this, MUTATION_PARTS_PER_TENANT);
     /** Runs background work of all shards one task at a time, so that it takes at most one core from requests. */
     public final Executor serialBackground;
 

@@ -23,18 +23,15 @@ import io.mergepool.protocol.SyntheticJobs;
 import io.mergepool.shard.bulk.BulkCommit;
 import io.mergepool.shard.catalog.TenantCatalogs;
 import io.mergepool.shard.compaction.ShardCompaction;
-import io.mergepool.shard.ledger.RequestOutcome;
 import io.mergepool.shard.ownership.NodeMember;
 import io.mergepool.shard.wal.CommitSender;
 import io.mergepool.storage.ShardRead;
 import io.mergepool.storage.ShardSnapshot;
-import io.mergepool.storage.scan.RowMutation;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The shards that one storage node incarnation owns. Thread-safe; no method blocks. Futures complete on the host's own
@@ -125,27 +122,6 @@ public interface ShardHost {
 
     /** Asks the leader of a stream for a value of its deduplication index. Returns -1 if there is none. */
     CompletableFuture<Long> queryIndex(int streamIndex, IndexQuery query);
-
-    /**
-     * Applies the next part of an UPDATE or DELETE atomically. The caller repeats the request until the outcome is complete.
-     *
-     * @param isChecked whether it changes the other rows if it is invalid for some or has stale arguments for them. If not,
-     *     and its first part finds such a row, it is complete without a change. The outcome counts the skipped rows
-     */
-    CompletableFuture<RequestOutcome> mutate(
-            ShardId shard, RowMutation mutation, boolean isChecked, @Nullable RequestId requestId);
-
-    /**
-     * Changes nothing. Fails with RETRY_LATER if the shard would now refuse a write, and with the statement's error if
-     * {@code mutation} is invalid for a row. Succeeds if the shard has applied {@code requestId}.
-     */
-    CompletableFuture<Void> checkMutation(ShardId shard, @Nullable RowMutation mutation, @Nullable RequestId requestId);
-
-    /**
-     * Changes nothing. Returns what the shard has applied of {@code requestId}, which includes all that was acknowledged. Fails
-     * with UNAVAILABLE while the shard runs a statement with that id.
-     */
-    CompletableFuture<Optional<RequestOutcome>> findOutcome(ShardId shard, RequestId requestId);
 
     /**
      * Deletes the acknowledged rows in {@code range} by a change of the manifest alone, even at the backlog bound. The shard is

@@ -18,7 +18,7 @@ import java.util.random.RandomGenerator;
  * @param leaderLoop runs the log streams that this node leads, so that its own shards do not delay the writes of others
  * @param random used only on {@code loop}
  * @param workers runs the short CPU work of the write path
- * @param background runs long or blocking work: opening shards, flushes, install preparation and mutation scans
+ * @param background runs long or blocking work: opening shards, flushes and install preparation
  */
 public record ShardHostEnvironment(
         EventLoop loop,

@@ -15,7 +15,6 @@ import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.PartitionRange;
-import io.mergepool.protocol.ProducerState;
 import io.mergepool.protocol.RenewAttemptRequest;
 import io.mergepool.protocol.RenewAttemptResponse;
 import io.mergepool.protocol.ReportAttemptRequest;
@@ -28,7 +27,6 @@ import io.mergepool.shard.bulk.BulkCommit;
 import io.mergepool.shard.catalog.TenantCatalogs;
 import io.mergepool.shard.compaction.ShardCompaction;
 import io.mergepool.shard.ledger.LedgerStates;
-import io.mergepool.shard.ledger.RequestOutcome;
 import io.mergepool.shard.ownership.LeaseStamper;
 import io.mergepool.shard.ownership.NodeMember;
 import io.mergepool.shard.ownership.OwnedShard;
@@ -40,7 +38,6 @@ import io.mergepool.shard.wal.ShardLog;
 import io.mergepool.storage.ShardRead;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.ShardTable;
-import io.mergepool.storage.scan.RowMutation;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -54,7 +51,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** The production {@link ShardHost}. It moves each call to the event loop, where all state lives. */
 public final class StorageShardHost implements ShardHost {
@@ -304,16 +300,6 @@ public final class StorageShardHost implements ShardHost {
     }
 
     @Override
-    public CompletableFuture<Optional<RequestOutcome>> findOutcome(ShardId shard, RequestId requestId) {
-        return callAfterAcknowledgedWrites(shard, () -> {
-            shards.lease.checkValid();
-            return shards.getServingShard(shard)
-                    .getMutationSequencer()
-                    .findOutcome(LedgerStates.createRequest(requestId));
-        });
-    }
-
-    @Override
     public void setIsolated(boolean isIsolated) {
         shards.log.setIsolated(isIsolated);
     }
@@ -361,34 +347,6 @@ public final class StorageShardHost implements ShardHost {
     }
 
     @Override
-    public CompletableFuture<RequestOutcome> mutate(
-            ShardId shard, RowMutation mutation, boolean isChecked, @Nullable RequestId requestId) {
-        ProducerState request = requestId == null ? null : LedgerStates.createRequest(requestId);
-        return submitTask(result -> {
-            OwnedShard owned = shards.getServingShard(shard);
-            int missingColumnCount = owned.getSchema().columns().size()
-                    - mutation.getScanRequest().getColumnIndexesCount();
-            if (missingColumnCount < 0
-                    || (missingColumnCount > 0 && SafetyRule.STATEMENT_COPIES_EVERY_COLUMN.isEnforced())) {
-                // The shard has gained a column, which the mutation would clear. The caller builds it again.
-                throw context.createNotOwnerError(shard);
-            }
-            owned.getMutationSequencer().submitMutation(mutation, isChecked, request, result);
-        });
-    }
-
-    @Override
-    public CompletableFuture<Void> checkMutation(
-            ShardId shard, @Nullable RowMutation mutation, @Nullable RequestId requestId) {
-        ProducerState request = requestId == null ? null : LedgerStates.createRequest(requestId);
-        return callAfterAcknowledgedWrites(
-                shard,
-                () -> shards.getServingShard(shard)
-                        .getMutationSequencer()
-                        .checkMutation(mutation, request, () -> acquireSnapshot(shard)));
-    }
-
-    @Override
     public CompletableFuture<Void> dropPartitions(ShardId shard, PartitionRange range, RequestId requestId) {
         Supplier<CompletableFuture<Void>> drop =
                 () -> shards.dropPartitions(shard, range, LedgerStates.createRequest(requestId));
@@ -404,7 +362,7 @@ public final class StorageShardHost implements ShardHost {
             OwnedShard owned = shards.getServingShard(shard);
             return owned.getLedger()
                     .findLastBatchNumber(LedgerStates.hashProducerId(producerId))
-                    .thenCompose(owned.getWriter()::completeAfterWrites);
+                    .thenCombine(owned.getApplier().getPublication(), (batchNumber, _) -> batchNumber);
         });
     }
 

@@ -112,11 +112,7 @@ final class RandomScenario {
                 simulator.drawMillis(0, 5000),
                 Duration.ofSeconds(8));
         RequestConfiguration requests = new RequestConfiguration(
-                Duration.ofDays(365),
-                simulator.random.nextInt(2, 40),
-                simulator.random.nextInt(1, 6),
-                4,
-                RequestConfiguration.DEFAULT.mutationPartBytes());
+                Duration.ofDays(365), simulator.random.nextInt(2, 40), simulator.random.nextInt(1, 6), 4);
         return name -> new ShardHostConfiguration(
                 SimulatedCluster.GROUP_NAME,
                 name,

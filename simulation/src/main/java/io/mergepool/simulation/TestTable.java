@@ -16,7 +16,6 @@ import io.mergepool.protocol.SchemaMessage;
 import io.mergepool.shard.wal.CommitMessages;
 import io.mergepool.simulation.InvariantViolation.Invariant;
 import io.mergepool.storage.ShardSnapshot;
-import io.mergepool.storage.scan.RowMutation;
 import io.mergepool.storage.scan.Scans;
 import java.nio.ByteOrder;
 import java.time.Duration;
@@ -212,34 +211,5 @@ record TestTable(TableSchema schema) {
                         .map(row -> Map.entry(row.getKey(), change.apply(row.getValue())))
                         .toList(),
                 index -> matches.get(index).getValue().value());
-    }
-
-    /** Returns a statement that replaces each row whose id matches with the result of {@code change}. */
-    RowMutation createMutation(Predicate<Long> idFilter, Function<Row, Optional<Row>> change) {
-        return new RowMutation() {
-            @Override
-            public ScanRequest getScanRequest() {
-                return createFullScan();
-            }
-
-            // The value makes the shard evaluate two rows at a time, so that a part can end within a batch.
-            @Override
-            public long getMaxAssignedBytes() {
-                return 8 << 20;
-            }
-
-            @Override
-            public RowBatch computeChanges(RowBatch candidates) {
-                List<Map.Entry<Long, Optional<Row>>> rows = listChanges(candidates).stream()
-                        .filter(row -> idFilter.test(row.getKey()))
-                        .toList();
-                return createBatch(
-                        rows.stream()
-                                .map(row ->
-                                        Map.entry(row.getKey(), row.getValue().flatMap(change)))
-                                .toList(),
-                        index -> rows.get(index).getValue().orElseThrow().value());
-            }
-        };
     }
 }

@@ -12,7 +12,6 @@ import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.write.BacklogBound;
-import io.mergepool.storage.scan.RowMutation;
 import io.mergepool.testsupport.DetectsRemoval;
 import java.time.Duration;
 import java.util.Arrays;
@@ -208,7 +207,7 @@ class AtomicAdmissionTest {
         assertThat(countRows(first, newShard)).isZero();
     }
 
-    @DetectsRemoval(SafetyRule.CLOSE_WAITS_FOR_EARLIER_RECORDS)
+    @Test
     void statementsOnManyShardsAndWideRecordsDoNotStarveEachOther() {
         ScriptedCluster large = new ScriptedCluster();
         large.owner.backgroundDelay = () -> Duration.ofMillis(1);
@@ -233,11 +232,10 @@ class AtomicAdmissionTest {
     }
 
     private static void repeatUpdate(ScriptedCluster target, ShardId shard, long id, long[] statementCounts) {
-        RowMutation update =
-                target.cluster.table.createMutation(rowId -> rowId == id, row -> Optional.of(row.incrementValue()));
-        var _ = target.owner.host.mutate(shard, update, false, null).thenRun(() -> {
-            statementCounts[shard.getShardIndex()]++;
-            repeatUpdate(target, shard, id, statementCounts);
-        });
+        var _ = target.changeRows(shard, rowId -> rowId == id, row -> Optional.of(row.incrementValue()))
+                .thenRun(() -> {
+                    statementCounts[shard.getShardIndex()]++;
+                    repeatUpdate(target, shard, id, statementCounts);
+                });
     }
 }

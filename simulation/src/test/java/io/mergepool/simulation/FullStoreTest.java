@@ -4,24 +4,16 @@ import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.mergepool.common.ErrorCode;
-import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
-import io.mergepool.format.Column;
-import io.mergepool.format.ColumnType;
-import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
-import io.mergepool.shard.ledger.RequestOutcome;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.simulation.SimulatedBucket.Fault;
-import io.mergepool.storage.scan.RowMutation;
 import io.mergepool.store.TransferClass;
 import io.mergepool.testsupport.DetectsRemoval;
 import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -30,7 +22,6 @@ import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FullStoreTest {
@@ -65,19 +56,15 @@ class FullStoreTest {
         assertThat(script.getManifest().getIsDropped()).isTrue();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void stopsLoggingForStatementsThatChangeNoRow(boolean isInvalid) {
+    @Test
+    void stopsLoggingForStatementsThatChangeNoRow() {
         script.upsertRows(1, 1);
         script.compactFully();
-        RowMutation mutation = script.cluster.table.createMutation(_ -> isInvalid, _ -> {
-            throw new MergepoolException(ErrorCode.INVALID_ARGUMENT, "The value overflows");
-        });
         acceptOnlyControlObjects();
-        repeatMutation(mutation);
+        repeatEmptyStatement();
         List<String> earlierSlotKeys = listSlotKeys();
 
-        repeatMutation(mutation);
+        repeatEmptyStatement();
 
         assertThat(listSlotKeys()).isSubsetOf(earlierSlotKeys);
         assertThat(script.queryRows()).isEqualTo(script.expectedRows);
@@ -87,62 +74,31 @@ class FullStoreTest {
         script.verifyRows();
     }
 
-    /** The entries exceed the size of a control object within one append, or across shards. */
-    @ParameterizedTest
-    @CsvSource({"800, 12, 1", "1024, 1, 12", "5, 1, 200", "5, 100, 1"})
-    void storesEntriesWithoutRowsInControlObjects(int columnCount, int shardCount, int statementCount) {
-        TableSchema schema = script.cluster.table.schema();
-        List<Column> columns = new ArrayList<>(schema.columns());
-        while (columns.size() < columnCount) {
-            columns.add(new Column("added" + columns.size(), ColumnType.VARCHAR, true));
-        }
-        TestTable table =
-                new TestTable(new TableSchema(columns, schema.keyColumnIndexes(), schema.partitionColumnIndex()));
-        List<ShardId> shards = IntStream.range(0, shardCount)
+    /** The entries of the claims exceed the size of a control object. */
+    @Test
+    void storesEntriesWithoutRowsInControlObjects() {
+        List<ShardId> shards = IntStream.range(0, 100)
                 .mapToObj(FullStoreTest::createOtherShardId)
                 .toList();
         for (ShardId shard : shards) {
-            script.simulator.waitForResult(script.owner.host.createShard(shard, "tenant", "wide", table.schema()));
-            script.simulator.waitForResult(script.owner.acquireShard(shard));
+            script.createShard(shard, "tenant");
+            script.simulator.waitForResult(script.owner.host.releaseShard(shard));
         }
         script.upsertRows(1, 1);
         script.compactFully();
-        // A transient failure is no refusal, so the owner admits the statements, each within a second.
+        // A transient failure is no refusal, so the leader logs each claim as it arrives.
         script.cluster.bucket.setFaultScript(request -> request.key().contains("/slots/") ? Fault.FAIL : Fault.NONE);
 
-        RowMutation mutation = table.createMutation(_ -> false, Optional::of);
-        List<CompletableFuture<?>> statements = new ArrayList<>();
-        for (ShardId shard : shards) {
-            for (int index = 0; index < statementCount; index++) {
-                statements.add(script.owner.host.mutate(
-                        shard, mutation, false, ScriptedCluster.createRequestId("p" + index, 1)));
-            }
-        }
-        script.simulator.advanceTime(Duration.ofSeconds(statements.size()));
+        List<CompletableFuture<Void>> claims =
+                shards.stream().map(script.owner::acquireShard).toList();
+        script.simulator.advanceTime(Duration.ofSeconds(10));
         acceptOnlyControlObjects();
         script.simulator.advanceTime(Duration.ofSeconds(30));
 
-        assertThat(statements).allMatch(CompletableFuture::isDone);
+        assertThat(claims).allMatch(CompletableFuture::isDone);
         script.simulator.waitForResult(script.owner.host.releaseShard(SHARD));
         script.acquireOnNewNode("second");
         assertThat(script.queryRows()).isEqualTo(script.expectedRows);
-    }
-
-    @DetectsRemoval(SafetyRule.SLOTS_STAY_SMALL_WHILE_STORE_IS_FULL)
-    void splitsResentEntriesOfOneShardIntoControlObjects() {
-        script.upsertRows(1, 1);
-        script.compactFully();
-        acceptOnlyControlObjects();
-        script.owner.backgroundDelay = () -> Duration.ZERO;
-
-        List<CompletableFuture<RequestOutcome>> writes = IntStream.rangeClosed(1, 300)
-                .mapToObj(script::logEmptyStatement)
-                .toList();
-        script.simulator.advanceTime(Duration.ofSeconds(30));
-
-        assertThat(writes).allMatch(write -> write.state() == Future.State.SUCCESS);
-        script.cluster.bucket.releaseHeldRequests();
-        script.verifyRows();
     }
 
     @Test
@@ -153,18 +109,17 @@ class FullStoreTest {
         script.createShard(SHARD.toBuilder().setTableId(2).build(), "tenant");
         script.simulator.waitForResult(script.owner.host.releaseShard(SHARD));
         script.acquireOnNewNode("second");
-        RowMutation mutation = script.cluster.table.createMutation(_ -> false, Optional::of);
         acceptOnlyControlObjects();
-        repeatMutation(mutation);
+        repeatEmptyStatement();
         script.simulator.waitForResult(script.owner.host.releaseShard(SHARD));
         script.acquireOnNewNode("third");
-        repeatMutation(mutation);
+        repeatEmptyStatement();
         List<String> earlierSlotKeys = listSlotKeys();
 
-        repeatMutation(mutation);
+        repeatEmptyStatement();
 
         assertThat(listSlotKeys()).isSubsetOf(earlierSlotKeys);
-        assertThatThrownBy(() -> script.simulator.waitForResult(script.owner.host.mutate(SHARD, mutation, false, null)))
+        assertThatThrownBy(() -> script.simulator.waitForResult(script.changeRows(SHARD, _ -> false, Optional::of)))
                 .hasMessageContaining("The object store refuses writes");
         script.dropPartitions(OptionalLong.empty());
         assertThat(script.queryRows()).isEmpty();
@@ -363,10 +318,9 @@ class FullStoreTest {
                 .toList();
     }
 
-    /** The interval exceeds the delay after which a shard is reopened. */
-    private void repeatMutation(RowMutation mutation) {
+    private void repeatEmptyStatement() {
         for (int index = 0; index < 30; index++) {
-            script.waitUntil(script.owner.host.mutate(SHARD, mutation, false, null)::isDone);
+            script.waitUntil(script.changeRows(SHARD, _ -> false, Optional::of)::isDone);
             script.simulator.advanceTime(Duration.ofSeconds(1));
         }
     }

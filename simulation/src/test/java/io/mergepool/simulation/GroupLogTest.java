@@ -16,7 +16,6 @@ import io.mergepool.protocol.NodeLeaseState;
 import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
-import io.mergepool.shard.ledger.RequestOutcome;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
@@ -28,10 +27,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -391,38 +388,6 @@ class GroupLogTest {
         }
 
         assertThat(script.cluster.bucket.readObject(slotKey)).isEmpty();
-    }
-
-    @DetectsRemoval(SafetyRule.OWNER_RESENDS_ONE_APPEND_AT_A_TIME)
-    void holdsAtMostOneCopyOfEachAppendInFlightDuringStoreOutage() {
-        ScriptedCluster large = new ScriptedCluster();
-        large.simulator.waitForResult(large.owner.host.releaseShard(SHARD));
-        large.acquireOnNewNode("owner");
-        SimulatedNode owner = large.owner;
-        owner.backgroundDelay = () -> Duration.ZERO;
-        RowBatch rows = large.createUpserts(1, LongStream.range(0, 40_000).toArray());
-        large.writeRows(rows, null);
-        Supplier<CompletableFuture<RequestOutcome>> rewriteRows = () ->
-                owner.host.mutate(SHARD, large.cluster.table.createMutation(_ -> true, Optional::of), false, null);
-        // The second statement leaves the shard closed, so the third needs no slot before its append.
-        large.simulator.waitForResult(rewriteRows.get());
-        large.simulator.waitForResult(rewriteRows.get());
-        CompletableFuture<RequestOutcome> statement = rewriteRows.get();
-        long entryBytes = BatchCodec.encode(rows).length;
-        large.waitUntil(() -> owner.inFlightLogBytes > entryBytes / 2);
-        large.cluster.network.blockLink("first", SimulatedNetwork.STORE_NAME);
-        large.cluster.network.blockLink("owner", SimulatedNetwork.STORE_NAME);
-        large.simulator.advanceTime(Duration.ofSeconds(4));
-        // The leader refuses each append, and its responses are late.
-        large.cluster.network.setLatency(Duration.ofMillis(400));
-        long maxBytes = entryBytes + 10_000;
-
-        assertThat(large.simulator.runUntil(() -> owner.inFlightLogBytes > maxBytes, Duration.ofSeconds(30)))
-                .isFalse();
-
-        large.cluster.network.setLatency(Duration.ZERO);
-        large.cluster.network.unblockAllLinks();
-        large.simulator.waitForResult(statement);
     }
 
     @DetectsRemoval(SafetyRule.REFUSED_SLOT_ENDS_TERM)

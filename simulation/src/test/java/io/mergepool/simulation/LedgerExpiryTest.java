@@ -17,8 +17,8 @@ import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.store.StoredMessages;
 import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** The request ids of a stream and a shard without other writes. */
@@ -28,7 +28,7 @@ class LedgerExpiryTest {
     private final ScriptedCluster script = new ScriptedCluster(
             new BacklogBound(1000, 1L << 30, 10_000),
             TestTable.createTable(TestTable.Layout.PARTITIONED_BY_FIRST_KEY),
-            new RequestConfiguration(RETENTION, 2048, 4, 4096, 16L << 20));
+            new RequestConfiguration(RETENTION, 2048, 4, 4096));
     private final Simulator simulator = script.simulator;
 
     @Test
@@ -128,13 +128,8 @@ class LedgerExpiryTest {
         }
     }
 
-    /** A statement leaves the same entry as a blind write of format version 3 did. */
     private void recordInShardLedger(String producerId) {
-        simulator.waitForResult(script.owner.host.mutate(
-                SHARD,
-                script.cluster.table.createMutation(_ -> false, Optional::of),
-                false,
-                createRequestId(producerId, 1)));
+        script.storeLegacyRequests(List.of(createRequestId(producerId, 1)));
     }
 
     private void writeRow(String producerId, long rowId) {

@@ -107,8 +107,8 @@ class LogRollbackTest {
         simulator.advanceTime(Duration.ofSeconds(5));
 
         assertWriteIsRefused();
-        assertThatThrownBy(() -> simulator.waitForResult(script.logEmptyStatement(1)))
-                .matches(error -> MergepoolException.hasCode(error, ErrorCode.UNAVAILABLE));
+        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
+        simulator.waitForResult(script.owner.host.releaseShard(SHARD));
         assertRollbackIsReported();
     }
 

@@ -12,16 +12,14 @@ import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.write.BacklogBound;
-import io.mergepool.storage.scan.RowMutation;
 import io.mergepool.testsupport.DetectsRemoval;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The ledger of a shard. A statement leaves the same entry in it as a blind write of format version 3 did. */
+/** The ledger of a shard, which has the requests from before format version 4. */
 class RequestLedgerTest {
     private final ScriptedCluster script = new ScriptedCluster(new BacklogBound(10_000_000, 1L << 32, 10_000));
     private final Simulator simulator = script.simulator;
@@ -87,12 +85,11 @@ class RequestLedgerTest {
         assertThat(script.owner.memory.getReservedBytes(MemoryUse.METADATA)).isGreaterThan(1000 * 64);
     }
 
-    /** Runs 1,000 statements that change no row, and waits for their flush. */
+    /** Stores 1,000 requests, and waits for a flush, which moves the older ones to runs. */
     private void recordRequests(IntFunction<RequestId> requestIds) {
-        RowMutation mutation = script.cluster.table.createMutation(_ -> false, Optional::of);
-        for (int index = 0; index < 1000; index++) {
-            simulator.waitForResult(script.owner.host.mutate(SHARD, mutation, false, requestIds.apply(index)));
-        }
+        script.storeLegacyRequests(IntStream.range(0, 1000).mapToObj(requestIds).toList());
+        script.deleteRows(100);
+        script.requestCompaction(false);
         simulator.advanceTime(Duration.ofSeconds(4));
     }
 

@@ -21,10 +21,11 @@ import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.ShardHostConfiguration;
 import io.mergepool.shard.compaction.JobConfiguration;
 import io.mergepool.shard.compaction.MergePolicyConfiguration;
+import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.ledger.RequestConfiguration;
-import io.mergepool.shard.ledger.RequestOutcome;
 import io.mergepool.shard.wal.LogConfiguration;
 import io.mergepool.shard.write.BacklogBound;
+import io.mergepool.store.StoredMessages;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collections;
@@ -36,6 +37,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
@@ -258,13 +261,34 @@ final class ScriptedCluster {
                 .thenRun(() -> {});
     }
 
-    /** Makes the owner append an entry, by a statement that changes no row. */
-    CompletableFuture<RequestOutcome> logEmptyStatement(long batchNumber) {
-        return owner.host.mutate(
-                SHARD,
-                cluster.table.createMutation(_ -> false, Optional::of),
-                false,
-                createRequestId("empty-statements", batchNumber));
+    /** Runs an UPDATE or DELETE that replaces each row whose id matches with the result of {@code change}. Completes when the owner has applied it. */
+    CompletableFuture<CommitOutcome> changeRows(
+            ShardId shard, Predicate<Long> idFilter, Function<TestTable.Row, Optional<TestTable.Row>> change) {
+        return new SimulatedStatement(
+                        cluster,
+                        owner,
+                        List.of(shard),
+                        false,
+                        snapshot -> Map.of(shard, cluster.table.changeRows(snapshot.get(shard), idFilter, change)))
+                .executeStatement(Duration.ZERO)
+                .thenCompose(outcome ->
+                        owner.host.awaitAcknowledgedWrites(List.of(shard)).thenApply(_ -> outcome));
+    }
+
+    /** Adds {@code requestIds} to the ledger in the manifest of SHARD, as a release before format version 4 did. */
+    void storeLegacyRequests(List<RequestId> requestIds) {
+        simulator.waitForResult(owner.host.releaseShard(SHARD));
+        Manifest manifest = getManifest();
+        putObject(
+                BucketLayout.getManifestKey(SHARD),
+                StoredMessages.encodeMessage(LedgerStates.setLedger(
+                        manifest,
+                        LedgerStates.addRequests(
+                                manifest.getLedger(),
+                                requestIds.stream()
+                                        .map(LedgerStates::createRequest)
+                                        .toList()))));
+        simulator.waitForResult(owner.acquireShard(SHARD));
     }
 
     /** Completes when the drop is logged. {@code day} is empty for a truncation. */

@@ -10,22 +10,22 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.JobDelay;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.SyntheticJobs;
 import io.mergepool.shard.BucketLayout;
-import io.mergepool.shard.ledger.RequestOutcome;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
-import io.mergepool.storage.scan.RowMutation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -86,10 +86,22 @@ class ShardHostTest {
 
     @Test
     void repeatsAnswerOfStatementThatChangedNothingAfterTakeover() {
-        RowMutation delete = script.cluster.table.createMutation(id -> id == 1, _ -> Optional.empty());
+        script.createTable();
         Supplier<Long> statement = () -> simulator
-                .waitForResult(script.owner.host.mutate(SHARD, delete, false, createRequestId("producer", 1)))
-                .changedRowCount();
+                .waitForResult(new SimulatedStatement(
+                                script.cluster,
+                                script.owner,
+                                List.of(SHARD),
+                                false,
+                                createRequestId("producer", 1),
+                                (_, _, snapshot) -> SimulatedStatement.createEvaluation(
+                                        List.of(SHARD),
+                                        Map.of(
+                                                SHARD,
+                                                script.cluster.table.changeRows(
+                                                        snapshot.get(SHARD), id -> id == 1, _ -> Optional.empty()))))
+                        .executeStatement(Duration.ZERO))
+                .getRowCount();
         assertThat(statement.get()).isZero();
         script.upsertRows(1, 1);
         script.restartOwner();
@@ -101,9 +113,8 @@ class ShardHostTest {
     @Test
     void appliesEveryConcurrentIncrementOnce() {
         script.upsertRows(1, 1);
-        RowMutation increment = script.cluster.table.createMutation(
-                _ -> true, row -> Optional.of(new TestTable.Row(row.value(), row.counter() + 1)));
-        Stream.generate(() -> script.owner.host.mutate(SHARD, increment, false, null))
+        Stream.generate(() -> script.changeRows(
+                        SHARD, _ -> true, row -> Optional.of(new TestTable.Row(row.value(), row.counter() + 1))))
                 .limit(50)
                 .toList()
                 .forEach(simulator::waitForResult);
@@ -114,10 +125,8 @@ class ShardHostTest {
     @Test
     void finishesStatementUnderConstantConflictingWrites() {
         script.upsertRows(1, 1);
-        CompletableFuture<Long> statement = script.owner
-                .host
-                .mutate(SHARD, script.cluster.table.createMutation(_ -> true, Optional::of), false, null)
-                .thenApply(RequestOutcome::changedRowCount);
+        CompletableFuture<Long> statement =
+                script.changeRows(SHARD, _ -> true, Optional::of).thenApply(CommitOutcome::getRowCount);
         for (int index = 0; index < 900 && !statement.isDone(); index++) {
             var _ = script.owner.writer.writeRows(SHARD, BatchCodec.encode(script.createUpserts(index, 1)), null);
             simulator.advanceTime(Duration.ofMillis(5));

@@ -39,8 +39,7 @@ class VersionReplayTest {
 
     private void createMergedTombstone(long version, long id) {
         commitRows(version, id);
-        simulator.waitForResult(script.owner.host.mutate(
-                SHARD, script.cluster.table.createMutation(_ -> true, _ -> Optional.empty()), false, null));
+        simulator.waitForResult(script.changeRows(SHARD, _ -> true, _ -> Optional.empty()));
         script.compactFully();
     }
 

@@ -14,7 +14,6 @@ import io.mergepool.protocol.ShardOperations;
 import io.mergepool.protocol.ShardResult;
 import io.mergepool.protocol.ShardResults;
 import io.mergepool.shard.ShardHost;
-import io.mergepool.shard.ledger.RequestOutcome;
 import io.mergepool.storage.ShardSnapshot;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,13 +56,8 @@ public final class LocalShardOwner implements ShardOwner {
         return switch (operation.getOperationCase()) {
             case MUTATION, CHECKED_MUTATION ->
                 throw new MergepoolException(ErrorCode.INVALID_ARGUMENT, "Unknown shard operation");
-            case CHECK -> host.checkMutation(shard, null, requestId).thenApply(_ -> ShardResult.getDefaultInstance());
-            case OUTCOME_REQUEST_ID ->
-                host.findOutcome(shard, operation.getOutcomeRequestId())
-                        .thenApply(outcome -> outcome.map(LocalShardOwner::createResult)
-                                .orElse(ShardResult.newBuilder()
-                                        .setHasNextPart(true)
-                                        .build()));
+            case CHECK, OUTCOME_REQUEST_ID ->
+                host.awaitAcknowledgedWrites(List.of(shard)).thenApply(_ -> ShardResult.getDefaultInstance());
             case PRODUCER_ID ->
                 host.findLastBatchNumber(shard, operation.getProducerId())
                         .thenApply(batchNumber -> ShardResult.newBuilder()
@@ -87,15 +81,6 @@ public final class LocalShardOwner implements ShardOwner {
             case OPERATION_NOT_SET ->
                 throw new MergepoolException(ErrorCode.INVALID_ARGUMENT, "Unknown shard operation");
         };
-    }
-
-    private static ShardResult createResult(RequestOutcome outcome) {
-        return ShardResult.newBuilder()
-                .setChangedRowCount(outcome.changedRowCount())
-                .setHasNextPart(!outcome.isComplete())
-                .setSkippedRowCount(outcome.skippedRowCount())
-                .addAllSkippedKeys(outcome.skippedKeys())
-                .build();
     }
 
     private CompletableFuture<ShardResult> requestCompaction(ShardId shard, ShardCompaction request) {

@@ -1,49 +1,25 @@
 package io.mergepool.shard.ledger;
 
-import com.google.protobuf.ByteString;
 import io.mergepool.protocol.ProducerState;
-import java.util.List;
 
 /**
- * What a request has changed on one shard so far.
+ * A ledger's value for a request.
  *
- * @param resumeKey the normalized key at which the next part of a large UPDATE or DELETE starts; empty if none remains
- * @param skippedRowCount the rows that the statement could not change, up to {@link #MAX_SKIPPED_ROW_COUNT}
- * @param skippedKeys the normalized keys of some of those. The ledger does not keep them
+ * @param skippedRowCount the rows that a statement of a format version before 4 could not change, and else the value's high bits
  */
-public record RequestOutcome(
-        long changedRowCount, ByteString resumeKey, int skippedRowCount, List<ByteString> skippedKeys) {
-    public static final int MAX_SKIPPED_ROW_COUNT = (1 << 21) - 1;
-
+public record RequestOutcome(long changedRowCount, int skippedRowCount) {
     private static final int CHANGED_ROW_COUNT_BITS = 42;
 
-    /** The outcome of a complete request that skipped no row. */
-    public RequestOutcome(long changedRowCount) {
-        this(changedRowCount, ByteString.EMPTY, 0, List.of());
-    }
-
     public static RequestOutcome fromState(ProducerState request) {
-        return new RequestOutcome(
-                request.getChangedRowCount(), request.getResumeKey(), request.getSkippedRowCount(), List.of());
+        return new RequestOutcome(request.getChangedRowCount(), request.getSkippedRowCount());
     }
 
     static RequestOutcome fromLedgerValue(long value) {
         return new RequestOutcome(
-                value & ((1L << CHANGED_ROW_COUNT_BITS) - 1),
-                ByteString.EMPTY,
-                (int) (value >> CHANGED_ROW_COUNT_BITS),
-                List.of());
-    }
-
-    public RequestOutcome withSkippedKeys(List<ByteString> keys) {
-        return new RequestOutcome(changedRowCount, resumeKey, skippedRowCount, keys);
+                value & ((1L << CHANGED_ROW_COUNT_BITS) - 1), (int) (value >> CHANGED_ROW_COUNT_BITS));
     }
 
     long toLedgerValue() {
         return changedRowCount | (long) skippedRowCount << CHANGED_ROW_COUNT_BITS;
-    }
-
-    public boolean isComplete() {
-        return resumeKey.isEmpty();
     }
 }

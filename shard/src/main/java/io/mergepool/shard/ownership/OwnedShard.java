@@ -22,7 +22,6 @@ import io.mergepool.shard.wal.ShardLog;
 import io.mergepool.shard.write.KeySearchSchedule;
 import io.mergepool.shard.write.LedgerCheckpointSchedule;
 import io.mergepool.shard.write.LogApplier;
-import io.mergepool.shard.write.MutationSequencer;
 import io.mergepool.shard.write.ShardBacklog;
 import io.mergepool.shard.write.ShardFlusher;
 import io.mergepool.shard.write.ShardWriter;
@@ -69,7 +68,6 @@ public final class OwnedShard {
     private final BulkApplier bulkApplier;
     private final BulkSorter bulkSorter;
     private final ShardLog log;
-    private final MutationSequencer mutationSequencer;
     private final ShardFlusher flusher;
     private final ShardJobs jobs;
     private final ShardCollector collector;
@@ -109,7 +107,6 @@ public final class OwnedShard {
         this.bulkSorter = new BulkSorter(context, this, shardSet.log);
         this.log = shardSet.log.createShardLog(claimed.manifest(), bulkApplier, this::handleDamage);
         this.ledgerCheckpoints = new LedgerCheckpointSchedule(context, this);
-        this.mutationSequencer = new MutationSequencer(context, this, writer, ledgerCheckpoints);
         this.flusher = new ShardFlusher(context, this, shardSet.flushPolicy);
         this.jobs = new ShardJobs(context, this, shardSet.jobDirectory, shardSet.backlog);
         this.keySearches = new KeySearchSchedule(context, this);
@@ -181,8 +178,8 @@ public final class OwnedShard {
         return streamIndex;
     }
 
-    public MutationSequencer getMutationSequencer() {
-        return mutationSequencer;
+    public LedgerCheckpointSchedule getLedgerCheckpoints() {
+        return ledgerCheckpoints;
     }
 
     public ShardFlusher getFlusher() {
@@ -378,7 +375,7 @@ public final class OwnedShard {
             }
         };
         context.handleResult(
-                log.closeShard(this),
+                log.closeShard(),
                 SafetyRule.SHARD_IS_FLUSHED_BEFORE_STREAM_CHANGE.isEnforced()
                         ? _ -> flushReceivedRows(joinStream)
                         : _ -> joinStream.run(),
@@ -431,7 +428,7 @@ public final class OwnedShard {
         editRequestNanos = context.loop.getNanoTime();
         context.handleResult(
                 SafetyRule.PARTITION_DROP_WAITS_FOR_STATEMENTS.isEnforced()
-                        ? writer.completeAfterWrites(edit)
+                        ? applier.getPublication().thenApply(_ -> edit)
                         : CompletableFuture.completedFuture(edit),
                 confirmedEdit -> {
                     if (!isReleasing) {
@@ -491,7 +488,6 @@ public final class OwnedShard {
         retention.releaseMemory();
         detachFromLog();
         writer.failWrites(error);
-        mutationSequencer.failRequests(error);
         executeSerially(table::close);
     }
 }

@@ -99,7 +99,10 @@ final class CommitAdmission {
         }
         Optional<String> storeRefusal = term.findRefusal();
         if (storeRefusal.isPresent() && !commit.mayUseReserve()) {
-            refuseCommit(commit, new MergepoolException(ErrorCode.UNAVAILABLE, storeRefusal.get()));
+            refuseCommit(
+                    commit,
+                    new MergepoolException(
+                            ErrorCode.UNAVAILABLE, "The object store refuses writes: " + storeRefusal.get()));
             return;
         }
         if (term.senderFence.isPastDeadline(commit.request.getSenderLease())
@@ -128,7 +131,6 @@ final class CommitAdmission {
             }
             boolean isClosed =
                     shard != null && !shard.isOpen && SafetyRule.CLOSED_SHARD_GETS_NO_BLIND_WRITE.isEnforced();
-            commit.hasMetClosedShard |= isClosed;
             if (shard == null
                     || isClosed
                     || !(batch.rows.hasBulk() || batch.hasGrant() || claim.tryAddBatch(shard, batch.rows))) {
@@ -422,7 +424,7 @@ final class CommitAdmission {
         demands.finishFetch(ownerId, response);
     }
 
-    /** Call it directly after an OPEN entry of {@code id}, because a CLOSE entry may follow at once. */
+    /** Call it directly after an OPEN entry of {@code id}. */
     void handleOpenedShard(ShardId id) {
         retryCommits(batch -> batch.shardId.equals(id));
     }
@@ -450,19 +452,6 @@ final class CommitAdmission {
         waitingCommits
                 .listCommits()
                 .forEach(commit -> refuseCommit(commit, createRepeatError("its leader is changing")));
-    }
-
-    long getLastDemandId() {
-        return lastDemandId;
-    }
-
-    /** Returns whether a record up to {@code maxDemandId} needs {@code id} open while running owners open its other shards. */
-    boolean isDeferringClose(ShardId id, long maxDemandId) {
-        return waitingCommits.listCommits().stream()
-                .anyMatch(commit -> commit.demandId <= maxDemandId
-                        && commit.hasMetClosedShard
-                        && findShardWithoutOwner(commit).isEmpty()
-                        && commit.hasShard(id));
     }
 
     private Optional<ShardId> findShardWithoutOwner(PendingCommit commit) {

@@ -16,7 +16,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -82,10 +81,6 @@ final class DemandResponder {
         }
         response.getDemandsList()
                 .forEach(demand -> answerDemand(demand, response.getCommittedEndSlot(), fetchRequester));
-        response.getAwaitedShardsList().stream()
-                .map(findShard)
-                .filter(Objects::nonNull)
-                .forEach(ShardLog::handleWaitingRecords);
     }
 
     private void releaseReservations(LogResponse response) {

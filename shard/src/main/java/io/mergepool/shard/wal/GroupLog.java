@@ -247,7 +247,6 @@ public final class GroupLog implements TenantCatalogs {
             shard.creditFraction = EVEN_CREDIT_FRACTION / shards.size()
                     + WEIGHTED_CREDIT_FRACTION * shard.recentRowCount / recentRowCount;
             shard.recentRowCount *= RECENT_ROWS_DECAY_PER_TICK;
-            shard.reopenIfDue();
         }
         followersByStream.values().forEach(StreamFollower::handleTick);
         context.scheduleTask(context.configuration.log().getTickInterval(), this::tickPeriodically);

@@ -6,9 +6,7 @@ import io.mergepool.protocol.DemandNotification;
 import io.mergepool.protocol.HeadroomDemand;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
-import io.mergepool.protocol.ShardId;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.Set;
 
 /** What a leader has to tell each owner about the records that wait for it. {@link DemandResponder} answers. Leader loop only. */
@@ -69,17 +67,9 @@ final class OwnerDemands {
         if (!commitsByOwnerId.containsKey(ownerId)) {
             return;
         }
-        Set<ShardId> closedShards = new LinkedHashSet<>();
         for (PendingCommit commit : commitsByOwnerId.get(ownerId)) {
-            boolean isBlocked = false;
-            for (PendingCommit.Batch batch : commit.blockedBatches) {
-                if (batch.shard != null && batch.shard.ownerId.equals(ownerId)) {
-                    isBlocked = true;
-                    if (!batch.shard.isOpen) {
-                        closedShards.add(batch.shardId);
-                    }
-                }
-            }
+            boolean isBlocked = commit.blockedBatches.stream()
+                    .anyMatch(batch -> batch.shard != null && batch.shard.ownerId.equals(ownerId));
             response.addDemands(
                     isBlocked
                             ? commit.createDemand(ownerId)
@@ -87,6 +77,5 @@ final class OwnerDemands {
                                     .setDemandId(commit.demandId)
                                     .build());
         }
-        response.addAllAwaitedShards(closedShards);
     }
 }

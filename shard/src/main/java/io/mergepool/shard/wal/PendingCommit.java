@@ -73,8 +73,6 @@ final class PendingCommit {
     /** Whether another statement's priority prevented the last attempt to admit the record. */
     boolean isDelayedByStatement;
 
-    boolean hasMetClosedShard;
-
     /** The effect of the record's catalog edit at the last attempt to admit it. */
     Optional<CatalogChange> catalogChange = Optional.empty();
 

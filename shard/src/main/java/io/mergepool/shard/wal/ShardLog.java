@@ -1,7 +1,6 @@
 package io.mergepool.shard.wal;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
 import io.mergepool.common.ErrorCode;
@@ -18,22 +17,17 @@ import io.mergepool.protocol.OwnerAppend;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.write.ShardHeadroom;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** An owner's view of its shard in the group log: it appends entries in order, and receives all entries in log order. */
 @SuppressWarnings("UndefinedEquals") // CompletableFuture compares by identity.
@@ -61,13 +55,6 @@ public final class ShardLog {
 
     private record PendingEntry(LogEntry.Builder entry, CompletableFuture<Void> receipt) {}
 
-    /** Statements tend to follow each other, and closing the shard again would cost each of them a slot. */
-    private static final Duration REOPEN_DELAY = Duration.ofMillis(500);
-
-    private static final long TARGET_APPEND_BYTES = 4L << 20;
-    /** A failed append is repeated after its size times this delay, which limits a shard to 8 MB a second. */
-    private static final Duration RESEND_DELAY_PER_BYTE = Duration.ofNanos(125);
-
     private final HostContext context;
     private final GroupLog groupLog;
     private final ShardId id;
@@ -94,16 +81,6 @@ public final class ShardLog {
     /** Set from a failed append until one has succeeded with no other in flight. */
     private boolean isResending;
 
-    private long resendNanos;
-    /** Completes when everything before the CLOSE entry is visible. Null if an OPEN entry follows that. */
-    private volatile @Nullable CompletableFuture<Void> closing;
-
-    /** The statements, or the change of stream, for which the shard must stay closed. */
-    private final Set<Object> closeHolders = new HashSet<>();
-    /** Whether a blind write was received, or has waited at the leader, since the last OPEN entry was appended. */
-    private boolean hasBlindWrites;
-
-    private long lastCloseNanos;
     private boolean isDetached;
 
     // GroupLog divides the node's credit by these.
@@ -150,10 +127,6 @@ public final class ShardLog {
         return subscriber.findHeadroom();
     }
 
-    public long getCurrentAttachment() {
-        return attachment;
-    }
-
     boolean hasAttachment(long expectedAttachment) {
         return !isDetached && attachment == expectedAttachment;
     }
@@ -180,7 +153,6 @@ public final class ShardLog {
         inFlightAppendCount = 0;
         isResending = false;
         storedAppendNumber = 0;
-        closeHolders.clear();
         return appendControl(subscriber.acceptsDirectAppends() ? LogEntry.Kind.OPEN : LogEntry.Kind.CLOSE);
     }
 
@@ -208,36 +180,9 @@ public final class ShardLog {
         addEntry(new PendingEntry(entry, new CompletableFuture<>()));
     }
 
-    /** Stops blind writes until {@link #reopenShard} for {@code holder}. Completes, on any thread, when all are visible. */
-    public CompletableFuture<Void> closeShard(Object holder) {
-        closeHolders.add(holder);
-        if (closing == null) {
-            var _ = appendControl(LogEntry.Kind.CLOSE);
-        }
-        return requireNonNull(closing);
-    }
-
-    public boolean hasCloseHolder(Object holder) {
-        return closeHolders.contains(holder);
-    }
-
-    /** Returns whether every blind write that precedes an entry appended now is visible. */
-    public boolean isClosed() {
-        CompletableFuture<Void> publication = closing;
-        return publication != null && publication.state() == Future.State.SUCCESS;
-    }
-
-    /** Opens the shard at once if it has blind writes and no other holder, and otherwise after REOPEN_DELAY. */
-    public void reopenShard(Object holder) {
-        closeHolders.remove(holder);
-        lastCloseNanos = context.loop.getNanoTime();
-        reopenIfDue();
-    }
-
-    /** Handles the leader's report that commit records wait for this shard. */
-    void handleWaitingRecords() {
-        hasBlindWrites = true;
-        reopenIfDue();
+    /** Stops the commit records of this attachment. Completes, on any thread, when all are visible. */
+    public CompletableFuture<Void> closeShard() {
+        return appendControl(LogEntry.Kind.CLOSE).thenCompose(_ -> subscriber.getPublication(nextSlot));
     }
 
     /** Returns the cause while the store refuses the writes of this node or of the stream's leader. */
@@ -245,22 +190,8 @@ public final class ShardLog {
         return context.store.findRefusal().or(follower::findStoreRefusal);
     }
 
-    void reopenIfDue() {
-        if (closing != null
-                && closeHolders.isEmpty()
-                && subscriber.acceptsDirectAppends()
-                && (hasBlindWrites || context.hasElapsed(lastCloseNanos, REOPEN_DELAY))) {
-            hasBlindWrites = false;
-            var _ = appendControl(LogEntry.Kind.OPEN);
-        }
-    }
-
     private CompletableFuture<Void> appendControl(LogEntry.Kind kind) {
         PendingEntry pending = new PendingEntry(LogEntry.newBuilder().setKind(kind), new CompletableFuture<>());
-        lastCloseNanos = context.loop.getNanoTime();
-        closing = kind == LogEntry.Kind.OPEN
-                ? null
-                : pending.receipt().thenCompose(_ -> subscriber.getPublication(nextSlot));
         addEntry(pending);
         return pending.receipt();
     }
@@ -278,37 +209,27 @@ public final class ShardLog {
         }
     }
 
-    /** The transport holds a copy of each append in flight, so only one at a time is repeated until the leader accepts it. */
+    /** After a failure, one append at a time repeats the unstored entries until the leader accepts it. */
     void resendEntries() {
-        if (isResending
-                && ((inFlightAppendCount == 0 && context.hasElapsed(resendNanos, Duration.ZERO))
-                        || SafetyRule.OWNER_RESENDS_ONE_APPEND_AT_A_TIME.isRemoved())) {
-            List<List<LogEntry>> appends = listUnstoredAppends();
-            isResending = !appends.isEmpty();
-            appends.stream().limit(1).forEach(this::sendAppend);
+        if (isResending && inFlightAppendCount == 0) {
+            isResending = sendUnstoredEntries();
         }
     }
 
-    private List<List<LogEntry>> listUnstoredAppends() {
-        List<List<LogEntry>> appends = new ArrayList<>();
-        long sizeBytes = 0;
-        for (PendingEntry pending : pendingEntries) {
-            if (pending.entry().getAppendNumber() > storedAppendNumber) {
-                sizeBytes += pending.entry().getRows().size();
-                if (appends.isEmpty() || sizeBytes > TARGET_APPEND_BYTES) {
-                    appends.add(new ArrayList<>());
-                    sizeBytes = pending.entry().getRows().size();
-                }
-                appends.getLast().add(pending.entry().build());
-            }
+    /** Returns false if there are none. */
+    private boolean sendUnstoredEntries() {
+        List<LogEntry> entries = pendingEntries.stream()
+                .filter(pending -> pending.entry().getAppendNumber() > storedAppendNumber)
+                .map(pending -> pending.entry().build())
+                .toList();
+        if (!entries.isEmpty()) {
+            sendAppend(entries);
         }
-        return appends;
+        return !entries.isEmpty();
     }
 
     private void sendAppend(List<LogEntry> entries) {
         LogEntry lastEntry = entries.getLast();
-        long sizeBytes =
-                entries.stream().mapToLong(entry -> entry.getRows().size()).sum();
         inFlightAppendCount++;
         context.handleResult(
                 follower.connection.callLeader(LogRequest.newBuilder()
@@ -325,7 +246,6 @@ public final class ShardLog {
                     if (hasAttachment(lastEntry.getAttachment())) {
                         inFlightAppendCount--;
                         isResending = true;
-                        resendNanos = context.loop.getNanoTime() + sizeBytes * RESEND_DELAY_PER_BYTE.toNanos();
                         handleError(error);
                     }
                 });
@@ -336,7 +256,7 @@ public final class ShardLog {
         storedAppendNumber = Math.max(storedAppendNumber, appendNumber);
         if (isResending && inFlightAppendCount == 0) {
             isResending = false;
-            listUnstoredAppends().forEach(this::sendAppend);
+            sendUnstoredEntries();
         }
         follower.requestFetch(this);
     }
@@ -478,7 +398,6 @@ public final class ShardLog {
                 }
                 if (!isControlEntry(entry)) {
                     batches.add(entry);
-                    hasBlindWrites |= entry.getAttachment() == 0;
                     recentRowCount += entry.getRowCount();
                 }
             }

@@ -20,7 +20,6 @@ final class StreamAdmission {
     private final Map<ShardId, StreamShard> shards;
     private final SlotPipeline pipeline;
     private final CommitAdmission commits;
-    private final DeferredCloses deferredCloses;
     private long removedShardCount;
 
     StreamAdmission(LeaderTerm term, Map<ShardId, StreamShard> shards, SlotPipeline pipeline, CommitAdmission commits) {
@@ -28,12 +27,6 @@ final class StreamAdmission {
         this.shards = shards;
         this.pipeline = pipeline;
         this.commits = commits;
-        this.deferredCloses = new DeferredCloses(commits);
-    }
-
-    /** Call it after waiting records may have been logged or refused. */
-    void resumeDeferredAppends() {
-        deferredCloses.resumeAppends();
     }
 
     void recordOwnerPosition(ShardId id, long nextSlot) {
@@ -91,11 +84,6 @@ final class StreamAdmission {
             refuseAppend(append, "too many bytes are waiting for the store", result);
             return;
         }
-        if (term.findRefusal().isPresent()
-                && append.getEntriesList().stream().anyMatch(entry -> entry.getRowCount() > 0)) {
-            refuseAppend(append, "the store refuses writes", result);
-            return;
-        }
         StreamShard shard = shards.get(append.getShard());
         if (shard != null && shard.isOwnerBeyond(pipeline.getOpenSlot())) {
             MergepoolException error = term.createRollbackError(pipeline.getOpenSlot(), shard);
@@ -110,13 +98,6 @@ final class StreamAdmission {
                 return;
             }
             long lastNumber = shard != null && entry.getAttachment() == shard.attachment ? shard.appendNumber : 0;
-            if (shard != null
-                    && entry.getAppendNumber() > lastNumber
-                    && deferredCloses.deferEntry(shard, entry, () -> appendForOwner(append, result))) {
-                // Sends the entries before this one.
-                pipeline.runAfterCommit(() -> {});
-                return;
-            }
             if (entry.getAppendNumber() > lastNumber + 1 && SafetyRule.OWNER_ENTRIES_ARE_LOGGED_IN_ORDER.isEnforced()) {
                 refuseAppend(append, "an earlier entry is missing", result);
                 return;
@@ -125,9 +106,6 @@ final class StreamAdmission {
                 shard = StreamShard.recordEntry(shards, append.getShard(), entry, pipeline.getOpenSlot());
                 shard.lastFetchNanos = term.loop.getNanoTime();
                 pipeline.addEntry(shard.id, entry);
-                if (entry.getRowCount() > 0) {
-                    commits.recordTableChange(shard.id.getTableId());
-                }
                 if (entry.getKind() == LogEntry.Kind.OPEN) {
                     commits.handleOpenedShard(shard.id);
                 }

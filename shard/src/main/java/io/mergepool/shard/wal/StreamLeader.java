@@ -187,7 +187,6 @@ final class StreamLeader {
         lease.handleTick();
         if (parts != null && !isResigning) {
             parts.commits().handleTick();
-            parts.admission().resumeDeferredAppends();
             parts.pipeline().logCredits();
             parts.delivery().handleTick();
             parts.trimmer().handleTick();
@@ -258,7 +257,6 @@ final class StreamLeader {
                     .complete(LogResponse.newBuilder().setCatalogDelta(delta).build());
         } else if (request.hasOwnerAppend()) {
             serving.admission().appendForOwner(request.getOwnerAppend(), call.result());
-            serving.admission().resumeDeferredAppends();
         } else {
             request.getFetch()
                     .getPositionsList()
@@ -266,7 +264,6 @@ final class StreamLeader {
                             serving.admission().recordOwnerPosition(position.getShard(), position.getNextSlot()));
             LogResponse.Builder response = serving.delivery().answerFetch(request.getFetch());
             serving.commits().handleFetch(request.getFetch(), response);
-            serving.admission().resumeDeferredAppends();
             call.result()
                     .complete(response.setStoredBytes(serving.pipeline().getStoredBytes())
                             .setCatalogVersion(

@@ -53,8 +53,6 @@ final class StreamShard {
     String ownerId = "";
 
     String ownerAddress = "";
-    /** Of the last CLOSE entry that has waited for commit records. No entry does so twice. */
-    long deferredAppendNumber;
 
     /** Whether an owner has reported an empty ledger in this term. No request of an earlier format version can enter it later. */
     boolean hasNoLegacyRequests;

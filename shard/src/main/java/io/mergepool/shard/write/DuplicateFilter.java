@@ -77,11 +77,8 @@ final class DuplicateFilter {
                 return true;
             }
         }
-        if (entry.hasProducer()
-                && !shard.getLog().isOwnEntry(entry)
-                && SafetyRule.TAKEOVER_RECOVERS_REQUEST_IDS.isEnforced()) {
+        if (entry.hasProducer()) {
             ledger.recordRequest(entry.getProducer());
-            context.skippedKeys.restoreKeys(shard.getManifest(), entry);
         }
         newEntries.add(entry);
         return true;

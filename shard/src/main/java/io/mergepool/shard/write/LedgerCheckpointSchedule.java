@@ -1,7 +1,5 @@
 package io.mergepool.shard.write;
 
-import io.mergepool.format.batch.BatchCodec;
-import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.compaction.TombstoneRetention;
 import io.mergepool.shard.ownership.OwnedShard;
@@ -61,11 +59,8 @@ public final class LedgerCheckpointSchedule {
     private void startCheckpoint() {
         CompletableFuture<Void> result = new CompletableFuture<>();
         checkpoint = result;
-        ShardWriter.Write write = ShardWriter.Write.createWrite(
-                BatchCodec.encode(new RowBatchBuilder(shard.getSchema().getColumnTypes()).build()), null, false);
-        shard.getWriter().admitWrite(write);
         context.handleResult(
-                write.completion(),
+                shard.getWriter().appendEmptyBatch(),
                 _ -> shard.getApplier()
                         .runAfterDeliveries(() ->
                                 HostContext.forwardOutcome(shard.getFlusher().flushAll(), result)),

@@ -8,7 +8,6 @@ import io.mergepool.format.TableSchema;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.LogEntry;
 import io.mergepool.shard.HostContext;
-import io.mergepool.shard.ledger.RequestOutcome;
 import io.mergepool.shard.ownership.OwnedShard;
 import io.mergepool.shard.wal.Commit;
 import io.mergepool.shard.wal.LogPosition;
@@ -35,7 +34,6 @@ public final class LogApplier implements ShardLog.Subscriber {
         final LogPosition position;
         final Deque<LogEntry> uncheckedEntries;
         final List<LogEntry> newEntries = new ArrayList<>();
-        final List<ShardWriter.Write> ownWrites = new ArrayList<>();
         final CompletableFuture<Void> publication = new CompletableFuture<>();
 
         /** Of the deliveries that are published together, the first has the commit of all. */
@@ -83,11 +81,6 @@ public final class LogApplier implements ShardLog.Subscriber {
 
     public long getCommittedSequence() {
         return publisher.getCommittedSequence();
-    }
-
-    /** See {@link RowPublisher#isBlindWrite}. */
-    boolean isBlindWrite(long sequence) {
-        return publisher.isBlindWrite(sequence);
     }
 
     public void handleManifestChange() {
@@ -182,7 +175,7 @@ public final class LogApplier implements ShardLog.Subscriber {
         long expandedBytes = 0;
         for (LogEntry entry : batches) {
             if (shard.getLog().isOwnEntry(entry)) {
-                delivery.ownWrites.add(shard.getWriter().takeReceivedWrite());
+                shard.getWriter().handleReceivedWrite(delivery.publication);
             } else {
                 rowCount += entry.getRowCount();
                 expandedBytes += entry.getExpandedBytes();
@@ -281,7 +274,6 @@ public final class LogApplier implements ShardLog.Subscriber {
             // Set first, so that whoever waits for the publication finds the commit.
             delivery.isPublished = true;
             if (!publisher.hasFailed()) {
-                delivery.ownWrites.forEach(write -> write.completion().complete(new RequestOutcome(write.rowCount())));
                 delivery.publication.complete(null);
             } else {
                 delivery.publication.completeExceptionally(context.createNotOwnerError(shard.getId()));
@@ -317,16 +309,14 @@ public final class LogApplier implements ShardLog.Subscriber {
         return boundaries;
     }
 
-    /** Passes the published deliveries to the flusher and to the running statements. */
+    /** Passes the published deliveries to the flusher. */
     void collectCommits() {
         while (!uncollectedDeliveries.isEmpty() && uncollectedDeliveries.getFirst().isPublished) {
             Commit commit = uncollectedDeliveries.removeFirst().commit;
             if (commit != null) {
                 shard.getFlusher().addCommit(commit);
-                shard.getMutationSequencer().addCommit(commit);
             }
         }
-        shard.getWriter().removeAnsweredWrites();
     }
 
     /** Runs {@code task} once every batch received so far has reached the flusher. */

@@ -1,9 +1,6 @@
 package io.mergepool.shard.write;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
 import com.google.common.primitives.ImmutableLongArray;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.format.TableSchema;
@@ -53,13 +50,9 @@ final class RowPublisher {
     /** Smaller pieces, as a table with many shards has, are encoded again as one block. Each block costs a merge time. */
     private static final int MIN_BLOCK_ROW_COUNT = 32;
 
-    /** Only a statement between two blind writes starts a new range. */
-    private static final int MAX_BLIND_RANGE_COUNT = 256;
-
     private final HostContext context;
     private final OwnedShard shard;
     private final LateRowFilter filter;
-    private final RangeSet<Long> blindSequences = TreeRangeSet.create();
     private volatile TableSchema schema;
     private volatile long committedSequence;
     private volatile long firstUnappliedSlot = Long.MAX_VALUE;
@@ -132,11 +125,7 @@ final class RowPublisher {
         for (LogEntry entry : entries) {
             loggedRowCount += entry.getRowCount();
             loggedBytes += entry.getExpandedBytes();
-            long startSequence = firstSequence + rowCount;
             rowCount += entry.getRowCount() == 0 ? 0 : acceptedCounts.removeFirst();
-            if (entry.getKind() == LogEntry.Kind.BATCH) {
-                recordBlindWrite(Range.closedOpen(startSequence, firstSequence + rowCount));
-            }
             lastSequences.add(firstSequence + rowCount - 1);
             if (entry.hasProducer()) {
                 requests.add(entry.getProducer());
@@ -155,18 +144,6 @@ final class RowPublisher {
         return new Publication(
                 new Commit(position, firstSequence, blocks, rowCount, expandedBytes, requests, expiredSequence, edits),
                 lastSequences.build());
-    }
-
-    private synchronized void recordBlindWrite(Range<Long> sequences) {
-        blindSequences.add(sequences);
-        if (blindSequences.asRanges().size() > MAX_BLIND_RANGE_COUNT) {
-            blindSequences.remove(blindSequences.asRanges().iterator().next());
-        }
-    }
-
-    /** Returns true if {@code sequence} is known to be that of a blind write. Blocks while entries are being published. */
-    synchronized boolean isBlindWrite(long sequence) {
-        return blindSequences.contains(sequence);
     }
 
     private void removeLateRowsFromBacklog(long rowCount, long expandedBytes) {

@@ -2,7 +2,6 @@ package io.mergepool.shard.write;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.DeltaFile;
 import io.mergepool.format.batch.EncodedBatch;
 import io.mergepool.protocol.FileMetadata;
@@ -331,9 +330,7 @@ public final class ShardFlusher {
                 .editManifest(
                         manifest -> StoredManifest.setNextSlot(
                                 TombstoneRetention.recordFlush(
-                                        SafetyRule.FLUSH_STORES_REQUEST_IDS.isEnforced()
-                                                ? LedgerStates.setLedger(addFile.apply(manifest), ledger)
-                                                : addFile.apply(manifest),
+                                        LedgerStates.setLedger(addFile.apply(manifest), ledger),
                                         flushingCommits.getLast().expiredSequence()),
                                 flushingCommits.getLast().position().endSlot()),
                         () -> {

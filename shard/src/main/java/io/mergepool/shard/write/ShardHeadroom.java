@@ -9,6 +9,8 @@ import io.mergepool.shard.ledger.RequestLookup;
 import io.mergepool.shard.ownership.OwnedShard;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Decides how many rows a stream's leader may add to one shard of this node: as credit, or as a grant for one record. */
 public final class ShardHeadroom {
@@ -38,7 +40,14 @@ public final class ShardHeadroom {
     public boolean canAnswerDemand(ProducerState request) {
         return !shard.getApplier().isBehind()
                 && !shard.getApplier().hasUncheckedBatches()
-                && shard.getMutationSequencer().prepareLedger(new RequestLookup(request)) == null;
+                && prepareLedger(new RequestLookup(request)) == null;
+    }
+
+    /** An entry of format version 1 also matches other content, so it is not used while its expiry may be overdue. */
+    private @Nullable CompletableFuture<Void> prepareLedger(RequestLookup lookup) {
+        CompletableFuture<Void> checkpoint =
+                shard.getLedger().canRefuse() ? shard.getLedgerCheckpoints().requestDueCheckpoint() : null;
+        return checkpoint != null ? checkpoint : shard.getLedger().readRuns(lookup);
     }
 
     /**
