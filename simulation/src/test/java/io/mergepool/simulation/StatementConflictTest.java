@@ -8,6 +8,7 @@ import com.google.common.collect.Maps;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.CommitRequest;
+import io.mergepool.protocol.ReadSet;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.simulation.SimulatedBucket.Fault;
@@ -23,6 +24,8 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements that commit as records, beside other statements and blind writes. */
 class StatementConflictTest {
@@ -293,5 +296,86 @@ class StatementConflictTest {
         script.simulator.waitForResult(createIncrement().executeStatement(Duration.ZERO));
 
         assertThat(readValues()).isEqualTo(Map.of(1L, 11L));
+    }
+
+    /** Returns a record that sets id 1 to {@code value}, as if from the row of the record before it in the chain of {@code head}. */
+    private Evaluation createChainedRecord(Evaluation head, int chainIndex, long value) {
+        head.request = head.request.toBuilder()
+                .mergeReadSet(ReadSet.newBuilder().setChainId(7).build())
+                .build();
+        Evaluation successor = new Evaluation(new SimulatedStatement(
+                script.cluster,
+                script.owner,
+                List.of(SHARD),
+                false,
+                _ -> Map.of(SHARD, script.createUpserts(value, 1))));
+        successor.request = successor.request.toBuilder()
+                .setReadSet(ReadSet.newBuilder()
+                        .setPosition(head.request.getReadSet().getPosition())
+                        .addAllTables(head.request.getReadSet().getTablesList())
+                        .setChainId(7)
+                        .setChainIndex(chainIndex))
+                .build();
+        return successor;
+    }
+
+    @DetectsRemoval(SafetyRule.CHAINED_RECORD_FOLLOWS_ITS_PREDECESSOR)
+    void logsChainInOrderWhateverTheOrderOfArrival() {
+        script.upsertRows(0, 1);
+        Evaluation head = new Evaluation(createIncrement());
+        List<CompletableFuture<?>> commits = new ArrayList<>();
+        for (Evaluation evaluation :
+                List.of(createChainedRecord(head, 2, 30), createChainedRecord(head, 1, 20), head)) {
+            commits.add(evaluation.statement.commitRequest(evaluation.request));
+            script.simulator.advanceTime(Duration.ofMillis(50));
+        }
+
+        commits.forEach(script.simulator::waitForResult);
+
+        assertThat(readValues()).isEqualTo(Map.of(1L, 30L));
+    }
+
+    @DetectsRemoval(SafetyRule.ENDED_CHAIN_TAKES_NO_RECORD)
+    void refusesEveryCopyOfRecordWhosePredecessorWasLate() {
+        script.upsertRows(0, 1);
+        Evaluation head = new Evaluation(createIncrement());
+        Evaluation successor = createChainedRecord(head, 1, 20);
+        successor.assertConflict();
+
+        head.commitRecord();
+
+        successor.assertConflict();
+        assertThat(readValues()).isEqualTo(Map.of(1L, 10L));
+    }
+
+    @Test
+    void refusesRecordWhosePredecessorIsARepeat() {
+        script.upsertRows(0, 1);
+        SimulatedStatement statement = createIncrement();
+        new Evaluation(statement).commitRecord();
+        Evaluation repeat = new Evaluation(statement);
+        Evaluation successor = createChainedRecord(repeat, 1, 30);
+
+        repeat.commitRecord();
+
+        successor.assertConflict();
+        assertThat(readValues()).isEqualTo(Map.of(1L, 10L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesChainedRecordAfterAnotherWriteOfItsKey(boolean isBlind) {
+        script.upsertRows(0, 1);
+        Evaluation head = new Evaluation(createIncrement());
+        Evaluation successor = createChainedRecord(head, 1, 20);
+        head.commitRecord();
+        if (isBlind) {
+            script.upsertRows(100, 1);
+        } else {
+            new Evaluation(createInsert(List.of(SHARD), SHARD, 1)).commitRecord();
+        }
+
+        successor.assertConflict();
+        assertThat(readValues()).isEqualTo(Map.of(1L, 100L));
     }
 }

@@ -1,6 +1,7 @@
 package io.mergepool.shard.wal;
 
 import io.mergepool.common.SafetyRule;
+import io.mergepool.protocol.ReadSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -11,7 +12,7 @@ import java.util.Map;
  * table, and an evicted table as an access of all tables. Leader loop only.
  */
 final class AccessWindow {
-    private record Access(long slot, TableKeys keys) {}
+    private record Access(long slot, TableKeys keys, long chainId) {}
 
     private static final class TableAccesses {
         final Deque<Access> accesses = new ArrayDeque<>(1);
@@ -32,13 +33,16 @@ final class AccessWindow {
         this.maxBytes = maxBytes;
     }
 
-    /** @param slot at least that of every earlier call */
-    void addAccess(long slot, TableKeys keys) {
+    /**
+     * @param slot at least that of every earlier call
+     * @param chainId 0 if the record belongs to no chain
+     */
+    void addAccess(long slot, TableKeys keys, long chainId) {
         if (keys.isEmpty()) {
             return;
         }
         TableAccesses table = tablesById.computeIfAbsent(keys.tableId(), _ -> new TableAccesses());
-        table.accesses.add(new Access(slot, keys));
+        table.accesses.add(new Access(slot, keys, chainId));
         evictionQueue.add(table);
         accessBytes += keys.computeSizeBytes();
         while (getSizeBytes() > maxBytes && !evictionQueue.isEmpty()) {
@@ -66,14 +70,14 @@ final class AccessWindow {
     }
 
     /**
-     * Returns whether a slot from {@code position} on may have accessed one of the keys. A true result stays true.
+     * Returns whether a slot from the position of {@code readSet} on may have accessed one of the keys, outside its chain. A true result stays true.
      *
-     * @param firstUncheckedSlot at least {@code position}. The caller knows that the slots between them have no such access
+     * @param firstUncheckedSlot at least that position. The caller knows that the slots between them have no such access
      */
-    boolean hasAccess(KeyMatcher matcher, long position, long firstUncheckedSlot) {
+    boolean hasAccess(KeyMatcher matcher, ReadSet readSet, long firstUncheckedSlot) {
         TableAccesses table = tablesById.get(matcher.keys.tableId());
         long lastEvictedSlot = Math.max(lastSlotOfEvictedTables, table == null ? -1 : table.lastEvictedSlot);
-        if (lastEvictedSlot >= position && SafetyRule.EVICTED_ACCESS_CONFLICTS.isEnforced()) {
+        if (lastEvictedSlot >= readSet.getPosition() && SafetyRule.EVICTED_ACCESS_CONFLICTS.isEnforced()) {
             return true;
         }
         if (table != null) {
@@ -81,7 +85,8 @@ final class AccessWindow {
                 if (access.slot < firstUncheckedSlot) {
                     break;
                 }
-                if (matcher.overlapsKeys(access.keys)) {
+                if ((access.chainId == 0 || access.chainId != readSet.getChainId())
+                        && matcher.overlapsKeys(access.keys)) {
                     return true;
                 }
             }

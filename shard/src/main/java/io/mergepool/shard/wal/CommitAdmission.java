@@ -38,6 +38,7 @@ final class CommitAdmission {
     private static final double MAX_WAIT = 20;
     private static final double MAX_WAIT_WITHOUT_OWNER = 2;
     private static final double OWNER_TIMEOUT = 1;
+    private static final double MAX_WAIT_FOR_PREDECESSOR = 1;
 
     private static final int DEMAND_NUMBER_BITS = 40;
     private static final long MIN_CONFLICT_BYTES = 16L << 10;
@@ -54,6 +55,7 @@ final class CommitAdmission {
     private final OpenBulkCommits bulkCommits;
     private final ConflictDetector conflicts;
     private final StatementPriorities priorities;
+    private final RecordChains chains = new RecordChains();
     private long lastDemandId;
     private boolean isWaitingForStore;
 
@@ -246,7 +248,8 @@ final class CommitAdmission {
     /** Returns false if {@code commit} waits for another statement, or is refused. */
     private boolean checkConflicts(PendingCommit commit) {
         StatementKeys keys = commit.statementKeys;
-        commit.isDelayedByStatement = priorities.isDelayed(commit);
+        // A chain has the priority of its first record.
+        commit.isDelayedByStatement = commit.readSet.getChainIndex() == 0 && priorities.isDelayed(commit);
         if (commit.isDelayedByStatement) {
             commit.blockedBatches.clear();
             if (tryWait(commit) && keys != null) {
@@ -265,7 +268,31 @@ final class CommitAdmission {
             refuseConflict(commit, keys);
             return false;
         }
-        return true;
+        return checkPredecessor(commit, keys);
+    }
+
+    /** Returns false if {@code commit} waits for the record whose row it has read, or is refused because that is not logged. */
+    private boolean checkPredecessor(PendingCommit commit, StatementKeys keys) {
+        boolean isWaiting = chains.waitForPredecessor(commit.readSet);
+        if (isWaiting && term.hasElapsed(commit.arrivalNanos, MAX_WAIT_FOR_PREDECESSOR)) {
+            endChain(commit);
+        }
+        if (chains.hasEnded(commit.readSet)) {
+            refuseConflict(commit, keys);
+            return false;
+        }
+        if (isWaiting) {
+            commit.isDelayedByStatement = true;
+            commit.blockedBatches.clear();
+            tryWait(commit);
+        }
+        return !isWaiting;
+    }
+
+    private void endChain(PendingCommit commit) {
+        if (chains.endChain(commit.readSet)) {
+            term.scheduleTask(Duration.ZERO, this::retryDelayedCommits);
+        }
     }
 
     /** Answers once the conflicting record is committed, so that the next evaluation reads it. */
@@ -330,6 +357,9 @@ final class CommitAdmission {
         }
         if (bulkStep.isEmpty() || bulkStep.get().hasCommittedBeginSlot()) {
             conflicts.recordCommit(commit, pipeline.getOpenSlot());
+            if (chains.extendChain(commit.readSet)) {
+                term.scheduleTask(Duration.ZERO, this::retryDelayedCommits);
+            }
             releasePriority(commit);
         }
         if (commit.record.hasRequest()) {
@@ -389,6 +419,7 @@ final class CommitAdmission {
 
     private void answerCommit(PendingCommit commit, LogResponse.Builder response) {
         demands.removeDemands(commit);
+        endChain(commit);
         if (commit.request.getCommit().hasCatalogEdit()) {
             response.setCatalogVersion(catalog.getCommittedVersion());
         }
@@ -462,7 +493,10 @@ final class CommitAdmission {
     }
 
     long getMemoryBytes() {
-        return waitingCommits.getTotalBytes() + conflicts.getSizeBytes() + priorities.getSizeBytes();
+        return waitingCommits.getTotalBytes()
+                + conflicts.getSizeBytes()
+                + priorities.getSizeBytes()
+                + chains.getSizeBytes();
     }
 
     void handleTick() {

@@ -30,19 +30,21 @@ final class ConflictDetector {
     void recordCommit(PendingCommit commit, long slot) {
         StatementKeys statement = commit.statementKeys;
         if (statement != null) {
-            statement.reads().forEach(read -> statementReads.addAccess(slot, read.keys));
-            statement.writes().forEach(write -> statementWrites.addAccess(slot, write.keys));
+            statement.reads().forEach(read -> statementReads.addAccess(slot, read.keys, commit.readSet.getChainId()));
+            statement
+                    .writes()
+                    .forEach(write -> statementWrites.addAccess(slot, write.keys, commit.readSet.getChainId()));
             return;
         }
         for (TableWrite write : commit.request.getCommit().getWritesList()) {
-            blindUpserts.addAccess(slot, TableKeys.selectUpsertedKeys(write));
-            blindDeletes.addAccess(slot, TableKeys.selectDeletedKeys(write));
+            blindUpserts.addAccess(slot, TableKeys.selectUpsertedKeys(write), 0);
+            blindDeletes.addAccess(slot, TableKeys.selectDeletedKeys(write), 0);
         }
     }
 
     /** Records a change of any rows of a table, which conflicts with every statement that uses the table. */
     void recordTableChange(long tableId, long slot) {
-        statementWrites.addAccess(slot, TableKeys.selectTable(tableId));
+        statementWrites.addAccess(slot, TableKeys.selectTable(tableId), 0);
     }
 
     /** Once the open slot is committed, a true result holds for every copy of the record, also in later terms. */
@@ -69,8 +71,7 @@ final class ConflictDetector {
     }
 
     private static boolean hasAccess(AccessWindow window, List<KeyMatcher> keys, PendingCommit commit) {
-        return Iterables.any(
-                keys, matcher -> window.hasAccess(matcher, commit.readSet.getPosition(), commit.firstUncheckedSlot));
+        return Iterables.any(keys, matcher -> window.hasAccess(matcher, commit.readSet, commit.firstUncheckedSlot));
     }
 
     long getSizeBytes() {
