@@ -8,8 +8,17 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** A catalog entry. Immutable for a given tableId. */
-public record TableDefinition(String tenantName, String name, long tableId, TableSchema schema, int shardCount) {
+/**
+ * One version of a table's catalog entry.
+ *
+ * @param version the catalog version of the table's last edit
+ */
+public record TableDefinition(String tenantName, String name, long tableId, TableSchema schema, int shardCount, long version) {
+
+/** Creates the definition of a table that is in no catalog. */
+public TableDefinition(String tenantName, String name, long tableId, TableSchema schema, int shardCount) {
+this(tenantName, name, tableId, schema, shardCount, 0);
+}
     /** Returns this definition with as many columns as {@code storedSchema}, which is an earlier or later schema of the table. Further columns are hidden. */
     public TableDefinition matchColumns(TableSchema storedSchema) {
         if (storedSchema.columns().size() == schema.columns().size()) {
@@ -26,7 +35,7 @@ public record TableDefinition(String tenantName, String name, long tableId, Tabl
                                     .setName(Column.createHiddenName(index))
                                     .build());
         }
-        return new TableDefinition(tenantName, name, tableId, TableSchema.fromMessage(matched.build()), shardCount);
+        return new TableDefinition(tenantName, name, tableId, TableSchema.fromMessage(matched.build()), shardCount, version);
     }
 
     /** Returns the name of each column by index, also of the hidden ones. */
@@ -52,6 +61,6 @@ public record TableDefinition(String tenantName, String name, long tableId, Tabl
             renamed.getColumnsBuilder(index)
                     .setName(index < columnNames.size() ? columnNames.get(index) : Column.createHiddenName(index));
         }
-        return new TableDefinition(tenantName, name, tableId, TableSchema.fromMessage(renamed.build()), shardCount);
+        return new TableDefinition(tenantName, name, tableId, TableSchema.fromMessage(renamed.build()), shardCount, version);
     }
 }

@@ -82,7 +82,12 @@ public final class Catalog implements AutoCloseable {
         return snapshot;
     }
 
-    /** Returns the cause while the store is full or denies this node access. */
+    /** Publishes a newer replica of a stream's tenant catalogs in the snapshot. */
+synchronized void setStreamCatalog(int streamIndex, StreamCatalog stream) {
+snapshot = snapshot.replaceStreamCatalog(streamIndex, stream);
+}
+
+/** Returns the cause while the store is full or denies this node access. */
     public Optional<String> findStoreRefusal() {
         return store.findRefusal();
     }
@@ -131,20 +136,13 @@ public final class Catalog implements AutoCloseable {
         writerCheck = check;
     }
 
-    /** Call once the node's lease exists. From then on, a change of names waits for this node while the lease is valid. */
+    /** Call once the node's lease exists.  */
     public void enableLookups(BooleanSupplier leaseCheck) {
         var _ = readSnapshot();
         isLeaseValid = leaseCheck;
     }
 
-    /**
-     * Looks a name or token up in the local copy and, if it is absent there, in the current catalog. Throws UNAVAILABLE
-     * without a valid lease, because the name may then have changed its meaning.
-     */
-    <T> Optional<T> findEntry(Function<CatalogSnapshot, Optional<T>> lookup) {
-        checkLease();
-        return lookup.apply(snapshot).or(() -> lookup.apply(readSnapshot()));
-    }
+
 
     /** Throws UNAVAILABLE if the store refuses to renew the lease. Waiting is useless then, because that takes an operator. */
     public void checkStoreAccess() {
@@ -153,7 +151,7 @@ public final class Catalog implements AutoCloseable {
         }
     }
 
-    /** Throws UNAVAILABLE without a valid lease, because a change of the catalog then does not wait for this node. */
+    /** Throws UNAVAILABLE without a valid lease, because this node may then have missed the revocation of a token. */
     public void checkLease() {
         if (!isLeaseValid.getAsBoolean()) {
             throw new MergepoolException(
@@ -418,7 +416,7 @@ public final class Catalog implements AutoCloseable {
         if (stored.etag != null
                 && !stored.etag.equals(snapshot.getEtag())
                 && (isNewer || stored.message.equals(snapshot.getMessage()))) {
-            snapshot = new CatalogSnapshot(stored.message, stored.etag);
+            synchronized (this) { snapshot = snapshot.replaceGroupCatalog(stored.message, stored.etag); }
         }
         if (isNewer) {
             changeListeners.forEach(listener -> listener.accept(snapshot));

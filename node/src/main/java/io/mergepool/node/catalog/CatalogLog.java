@@ -1,0 +1,41 @@
+package io.mergepool.node.catalog;
+
+/** Reads and edits the tenant catalogs in the group's log, and keeps them in the {@link CatalogSnapshot}. Thread-safe. */
+public final class CatalogLog {
+private final Catalog catalog;
+private final ShardHost host;
+private final ProducerPool producers = new ProducerPool();
+
+public CatalogLog(Catalog catalog, ShardHost host) {
+this.catalog = catalog;
+this.host = host;
+TenantCatalogs replicas = host.getCatalogs();
+replicas.addChangeListener(streamIndex -> catalog.setStreamCatalog(streamIndex, replicas.getCatalog(streamIndex)));
+}
+
+/** Completes with a snapshot that includes the edits of a stream that were acknowledged before this call. */
+public CompletableFuture<CatalogSnapshot> refreshStream(int streamIndex) {
+return host.getCatalogs().readCatalog(streamIndex).thenApply(_ -> catalog.getSnapshot());
+}
+
+public CompletableFuture<CatalogSnapshot> refreshTenant(String tenantName) {
+return refreshStream(catalog.getSnapshot().getHomeStream(tenantName));
+}
+
+/** Blocks for {@link #refreshTenant}. */
+public CatalogSnapshot readTenant(String tenantName) {
+return Futures.awaitResult(refreshTenant(tenantName), "read the catalog of tenant " + tenantName);
+}
+
+/** Blocks until {@code edit}, which is no client's statement, is durable. */
+public void commitEdit(CatalogTenant tenant, CatalogEdit.Builder edit) {
+String tenantName = tenant.getPolicy().getTenantName();
+RequestId requestId = producers.acquireRequestId();
+CommitRequest request = CommitRequest.newBuilder()
+.setRecord(CommitRecord.newBuilder().setTenantName(tenantName).setTenantId(tenant.getTenantId())
+.setRequest(CommitRecords.createIdentity(requestId)).setOutcome(CommitOutcome.newBuilder().setRowCount(0)))
+.setCatalogEdit(edit).build();
+Futures.awaitResult(host.commitRecord(tenant.getHomeStreamIndex(), request, _ -> catalog.checkStoreAccess())
+.whenComplete((_, _) -> producers.releaseRequestId(requestId)), "edit the catalog of tenant " + tenantName);
+}
+}
