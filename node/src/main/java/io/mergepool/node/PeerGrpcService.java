@@ -1,5 +1,7 @@
 package io.mergepool.node;
 
+import io.mergepool.protocol.CatalogReference;
+import io.mergepool.node.catalog.CatalogLog;
 import io.grpc.Context;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -37,32 +39,32 @@ import java.util.concurrent.Executor;
 /** The calls from other nodes of the group. No method blocks: blocking work runs on the given executor. */
 final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
 
-    private final RenameFence localOwner;
+    
     private final SenderFence senderFence;
     private final ShardOwner fencedOwner;
     private final ShardHost host;
     private final ShardVerifier shardVerifier;
     private final Catalog catalog;
-    private final CatalogBarrier barrier;
+    private final CatalogLog catalogLog;
     private final Membership membership;
     private final Executor executor;
     private final Set<ResponseStream> openStreams = ConcurrentHashMap.newKeySet();
 
     PeerGrpcService(
-            RenameFence localOwner,
+            ShardOwner localOwner,
             SenderFence senderFence,
             ShardHost host,
             Catalog catalog,
-            CatalogBarrier barrier,
+            CatalogLog catalogLog,
             Membership membership,
             Executor executor) {
-        this.localOwner = localOwner;
+        
         this.senderFence = senderFence;
         this.fencedOwner = FencedOperations.fenceSenders(localOwner, senderFence);
         this.host = host;
         this.shardVerifier = new ShardVerifier(host, executor);
         this.catalog = catalog;
-        this.barrier = barrier;
+        this.catalogLog = catalogLog;
         this.membership = membership;
         this.executor = executor;
     }
@@ -78,8 +80,7 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
 
     private CompletableFuture<ShardResults> answerLogRequest(ShardOperations request) {
         ShardResults.Builder results = ShardResults.newBuilder().setCallId(request.getCallId());
-        return localOwner
-                .handleLogRequest(request.getLogRequest(), host::handleLogRequest)
+        return host.handleLogRequest(request.getLogRequest())
                 .handle((response, error) -> (error == null
                                 ? results.setLogResponse(response)
                                 : results.addResults(ShardErrors.createResult(error)))
@@ -91,15 +92,12 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
         openStreams.forEach(ResponseStream::endStream);
     }
 
-    @Override
-    public void refreshCatalog(Empty request, StreamObserver<Empty> observer) {
-        Futures.respondLater(observer, () -> catalog.refreshSnapshot().thenApply(_ -> request));
-    }
+@Override
+public void refreshCatalog(CatalogReference reference, StreamObserver<Empty> observer) {
+Futures.respondLater(observer, () -> (reference.hasStreamIndex() ? catalogLog.refreshStream(reference.getStreamIndex()) : catalog.refreshSnapshot()).thenApply(_ -> Empty.getDefaultInstance()));
+}
 
-    @Override
-    public void confirmCatalog(OperationScope scope, StreamObserver<Empty> observer) {
-        Futures.respondLater(observer, () -> barrier.confirmCatalog(scope).thenApply(_ -> Empty.getDefaultInstance()));
-    }
+
 
     @Override
     public void probe(Empty request, StreamObserver<Empty> observer) {

@@ -1,5 +1,7 @@
 package io.mergepool.node;
 
+import io.mergepool.protocol.CatalogEdit;
+import io.mergepool.node.catalog.CatalogLog;
 import io.mergepool.common.Backoff;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.EventLoop;
@@ -39,7 +41,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Drops the expired partitions of this node's shards, one shard at a time. A shard is checked when its cutoff or setting changes, and
+ * Drops a table's expired partitions when one of this node's shards has a row in them. A shard is checked when its cutoff or setting changes, and
  * then at growing intervals for rows that arrive late.
  */
 final class RetentionEnforcer {
@@ -52,25 +54,25 @@ final class RetentionEnforcer {
     private final Catalog catalog;
     private final Peers peers;
     private final ShardHost host;
-    private final RunningOperations operations;
+    private final CatalogLog catalogLog;
     private final StoreHealth storeHealth;
     private final RetentionClock clock;
     private final EventLoop loop;
     private final Executor background;
-    private final ProducerPool producers = new ProducerPool();
+    
     private final Map<ShardId, Check> lastChecks = new HashMap<>();
 
     RetentionEnforcer(
             Catalog catalog,
             Peers peers,
             ShardHost host,
-            RunningOperations operations,
+            CatalogLog catalogLog,
             StoreHealth storeHealth,
             EventLoop loop,
             Executor background) {
         this.storeHealth = storeHealth;
         this.clock = new RetentionClock(loop.getEpochMillis(), loop.getNanoTime());
-        this.operations = operations;
+        this.catalogLog = catalogLog;
         this.catalog = catalog;
         this.peers = peers;
         this.host = host;
@@ -96,7 +98,7 @@ final class RetentionEnforcer {
         long nowMillis = readClock();
         List<CatalogSnapshot.Table> tables = catalog.getSnapshot().listTables().stream()
                 .filter(table ->
-                        table.entry().getRetentionDays() > 0 && !table.entry().getIsDropping())
+                        table.entry().getRetentionDays() > 0 )
                 .toList();
         Set<ShardId> ownedShards = tables.isEmpty() ? Set.of() : host.getOwnedShards();
         lastChecks.keySet().retainAll(ownedShards);
@@ -136,39 +138,26 @@ final class RetentionEnforcer {
                                 + CHECK_INTERVALS.computeLimit(repeatCount).toNanos()));
     }
 
-    /** Uses the current catalog and the earliest clock of a majority, so that one node whose clock is ahead deletes nothing. */
+    /** Uses the earliest clock of a majority, so that one node whose clock is ahead deletes nothing. */
     private void dropExpiredPartitions(ShardId shard) {
         long nowMillis = selectEarliestClock(
                 Futures.awaitResult(peers.readStatuses(), "read the clocks of the group"),
                 catalog.getSnapshot().getMessage().getMembersCount(),
                 readClock());
-        Futures.awaitResult(catalog.refreshSnapshot(), "read the catalog")
+        CatalogSnapshot snapshot = catalog.getSnapshot();
+snapshot
                 .findTable(shard.getTableId())
                 .filter(table -> table.entry().getRetentionDays() > 0)
                 .ifPresent(table -> {
                     PartitionRange range = selectExpired(table, computeCutoff(table, nowMillis));
                     if (PartitionScan.hasRow(host.acquireSnapshot(shard), range)) {
-                        RequestId requestId = producers.acquireRequestId();
-                        Futures.awaitResult(startDrop(table, shard, range, requestId), "drop expired partitions");
-                        producers.releaseRequestId(requestId);
+                        catalogLog.commitEdit(snapshot.findTenant(table.definition().tenantName()).orElseThrow(), CatalogEdit.newBuilder().setTableId(shard.getTableId()).setIgnoresMissingTable(true)
+.setDropPartitions(CatalogEdit.DropPartitions.newBuilder().setPartitions(range).setRetentionVersion(table.entry().getRetentionVersion())));
                     }
                 });
     }
 
-    /** Does nothing if the setting of {@code table} has changed. A later change waits for the drop. */
-    private CompletableFuture<Void> startDrop(
-            CatalogSnapshot.Table table, ShardId shard, PartitionRange range, RequestId requestId) {
-        Predicate<CatalogSnapshot> hasSetting = snapshot -> snapshot.findTable(shard.getTableId())
-                .filter(current ->
-                        current.entry().getRetentionDays() == table.entry().getRetentionDays())
-                .isPresent();
-        return operations.runOperation(RunningOperations.selectTable(shard.getTableId()), hasSetting, () -> {
-            catalog.checkLease();
-            return hasSetting.test(catalog.getSnapshot())
-                    ? host.dropPartitions(shard, range, requestId)
-                    : CompletableFuture.completedFuture(null);
-        });
-    }
+
 
     /** Throws UNAVAILABLE unless {@code statuses} come from a majority of the members. */
     static long selectEarliestClock(Collection<NodeStatus> statuses, int memberCount, long ownMillis) {

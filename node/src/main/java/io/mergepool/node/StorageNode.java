@@ -1,5 +1,8 @@
 package io.mergepool.node;
 
+import io.mergepool.node.catalog.CatalogLog;
+import io.mergepool.node.catalog.CatalogReconciler;
+import io.mergepool.protocol.CatalogTenant;
 import io.grpc.ManagedChannel;
 import io.grpc.Server;
 import io.grpc.ServerInterceptor;
@@ -111,6 +114,7 @@ final class StorageNode implements Incarnation {
     private final DeploymentIdLoader deploymentIdLoader;
     private final Peers peers;
     private final Membership membership;
+private final CatalogReconciler catalogReconciler;
     private final FlightSqlService sql;
     private final PeerGrpcService peerService;
     private final QueryEngine queryEngine;
@@ -204,17 +208,14 @@ final class StorageNode implements Incarnation {
                 .setAddress(address)
                 .build();
 
-        RunningOperations operations = new RunningOperations();
-        CatalogBarrier barrier =
-                new CatalogBarrier(catalog, peers, host, operations, this::cancelQueriesOfDeletedTenant);
-        catalog.addChangeListener(barrier::confirmInLease);
-        membership = new Membership(self, catalog, peers, host, barrier);
-        Tenants tenants = new Tenants(catalog, peers, barrier);
-        Tables tables = new Tables(catalog, peers, host, barrier);
-        tables.reserveSchemas(memory);
-        RenameFence localOwner = new RenameFence(
-                new LocalShardOwner(host, catalog, this::decodeMutation, memory, requestThreads), catalog, operations);
-        ShardRouter router = new ShardRouter(catalog, peers, host.getNodeId(), localOwner, requestThreads);
+        CatalogLog catalogLog = new CatalogLog(catalog, host);
+catalogReconciler = new CatalogReconciler(catalog, catalogLog, peers, host);
+membership = new Membership(self, catalog, peers, host);
+Tenants tenants = new Tenants(catalog, peers, catalogLog, catalogReconciler);
+Tables tables = new Tables(catalog, catalogLog, catalogReconciler, peers);
+tables.reserveSchemas(memory, host);
+LocalShardOwner localOwner = new LocalShardOwner(host, catalog, this::decodeMutation, memory, requestThreads);
+ShardRouter router = new ShardRouter(catalog, peers, host.getNodeId(), localOwner, requestThreads);
         queryEngine = new GroupQueryCluster(
                         address,
                         host,
@@ -228,13 +229,14 @@ final class StorageNode implements Incarnation {
                                 Runtime.getRuntime().availableProcessors(),
                                 registry))
                 .getEngine();
-        queryService = new QueryGrpcService(queryEngine);
+        catalog.addChangeListener(snapshot -> snapshot.getMessage().getTenantsList().stream().filter(CatalogTenant::getIsDeleting).forEach(tenant -> queryEngine.cancelQueriesOfDeletedTenant(tenant.getPolicy().getTenantName())));
+queryService = new QueryGrpcService(queryEngine);
         StatementStore statements = new StatementStore(store, BucketLayout.getStatementPrefix(settings.groupName()));
         new StatementSweeper(statements, host, controlLoop, backgroundThreads).scheduleSweep();
         lateRecordEraser = new LateRecordEraser(() -> catalog.readSnapshot().getMessage(), statements, earlierTenants);
         catalog.addChangeListener(
                 snapshot -> lateRecordEraser.handleCatalogChange(snapshot.getMessage(), host.isLeaseValid()));
-        new RetentionEnforcer(catalog, peers, host, operations, store.getHealth(), controlLoop, backgroundThreads)
+        new RetentionEnforcer(catalog, peers, host, catalogLog, store.getHealth(), controlLoop, backgroundThreads)
                 .schedulePass();
         catalog.addChangeListener(snapshot -> cacheEraser.handleCatalogChange(snapshot.getMessage()));
         sql = new FlightSqlService(
@@ -243,9 +245,8 @@ final class StorageNode implements Incarnation {
                         tenants,
                         tables,
                         router,
-                        new BatchRouter(catalog, host, router, requestThreads),
-                        operations),
-                new GroupQueryRunner(queryEngine, catalog),
+                        new BatchRouter(catalog, host, router, requestThreads)),
+                new GroupQueryRunner(queryEngine, catalog, tenantName -> { var _ = catalogLog.refreshTenant(tenantName); }),
                 statements,
                 settings.sqlLimits(),
                 memory);
@@ -258,7 +259,7 @@ final class StorageNode implements Incarnation {
                 host,
                 settings.listener().isFaultInjectionEnabled());
         peerService = new PeerGrpcService(
-                localOwner, host.getSenderFence(), host, catalog, barrier, membership, requestThreads);
+                localOwner, host.getSenderFence(), host, catalog, catalogLog, membership, requestThreads);
         // The last interceptor of a service runs first.
         ServerInterceptor secretCheck = BearerTokens.createServerInterceptor(settings.secrets()::acceptsClusterSecret);
         CallerLookup callers = token -> catalog.getSnapshot()
@@ -289,6 +290,7 @@ final class StorageNode implements Incarnation {
         Futures.awaitResult(warmUp, STARTUP_TIMEOUT, "load the SQL planner");
         catalog.enableLookups(host::isLeaseValid);
         membership.joinGroup(isDrained);
+catalogReconciler.startPasses(controlLoop, backgroundThreads);
         jobQueue.setDeploymentId(
                 Futures.awaitResult(deploymentIdLoader.loadId(), STARTUP_TIMEOUT, "read the deployment id"));
         // Joining may have replaced the group id.
@@ -376,9 +378,7 @@ final class StorageNode implements Incarnation {
         workerThreads.shutdown();
     }
 
-    private void cancelQueriesOfDeletedTenant(String tenantName) {
-        queryEngine.cancelQueriesOfDeletedTenant(tenantName);
-    }
+
 
     private RowMutation decodeMutation(TableDefinition table, byte[] encodedMutation) {
         return sql.decodeMutation(table, encodedMutation);

@@ -23,47 +23,23 @@ public interface TableChanges {
     /** Returns the id of a table, even of one that is being dropped, from the current catalog. */
     OptionalLong readTableId(String tenantName, String tableName);
 
-    /**
-     * Creates a table, unless one with {@code tableId} exists or has existed. Throws ALREADY_EXISTS if another has the name.
-     *
-     * @param tableId random and positive
-     */
-    void createTable(
-            long definitionId,
-            String tenantName,
-            String tableName,
-            long tableId,
-            TableSchema schema,
-            OptionalInt shardCount,
-            int retentionDays);
 
-    /** Returns once every node uses the altered table. Throws NOT_FOUND if it is dropped, and ALREADY_EXISTS for a name in use. */
-    void alterTable(long definitionId, long tableId, String tableName, TableAlteration alteration);
 
-    /**
-     * Returns once every node has read the current catalog, and has ended its changes of the table under outdated names.
-     *
-     * @param tableId 0 to wait for no table's changes
-     */
-    void awaitOutdatedChanges(long tableId);
 
-    /** Returns once no node resolves {@code tableName}, which the caller has found missing, to a table that is being renamed. */
-    void awaitRenamesFrom(String tenantName, String tableName);
 
-    /** Does nothing if there is no such table. */
-    void dropTable(long definitionId, long tableId, String tableName);
 
-    /** Returns the version of the current catalog. Throws NOT_FOUND if {@code table} is dropped. */
-    long readCatalogVersion(TableDefinition table);
 
-    /** Does nothing if there is no such table, or if its retention was set after {@code catalogVersion}. */
-    void setRetention(long definitionId, long tableId, String tableName, int dayCount, long catalogVersion);
 
-    /** Makes the four methods that take {@code definitionId} fail with INVALID_ARGUMENT where they would apply it. The id 0 is never fenced. */
-    void fenceDefinition(long definitionId);
 
-    /** Deletes the rows in {@code range}, atomically per shard and without reading them. */
-    CompletableFuture<Void> dropPartitions(TableDefinition table, PartitionRange range, @Nullable RequestId requestId);
+
+
+
+
+
+
+
+
+
 
     /** Applies validated {@code rows} atomically per shard. Completes when all are durable and visible. */
     CompletableFuture<Void> write(TableDefinition table, RowBatch rows, @Nullable RequestId requestId);

@@ -15,6 +15,5 @@ public interface TenantAccess {
     /** Throws UNAUTHENTICATED if the token is revoked. Does not block. */
     void checkToken();
 
-    /** Runs {@code statement}. A deletion of the tenant waits for it before it removes the statement records. */
-    long runStatement(LongSupplier statement);
+
 }

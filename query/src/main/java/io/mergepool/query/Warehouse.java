@@ -23,4 +23,9 @@ public interface Warehouse extends TableChanges {
     default List<Column> listFormerColumns(TableDefinition table) {
         return List.of();
     }
+
+/** Reads the tenant's current catalog, and returns whether a table that this call has looked up has changed since. */
+default boolean refreshTables() {
+return false;
+}
 }

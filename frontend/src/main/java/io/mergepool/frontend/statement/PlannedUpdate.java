@@ -38,15 +38,4 @@ public sealed interface PlannedUpdate {
             Consumer<Consumer<MutationMessage>> evaluator)
             implements PlannedUpdate {}
 
-    record CreateTable(
-            String tableName, TableSchema schema, OptionalInt shardCount, int retentionDays, boolean ignoresExisting)
-            implements PlannedUpdate {}
-
-    record AlterTable(StatementSyntax.AlterTable statement) implements PlannedUpdate {}
-    /** TRUNCATE or DROP PARTITION. */
-    record DropPartitions(TableDefinition table, PartitionRange range) implements PlannedUpdate {}
-
-    record SetRetention(TableDefinition table, int dayCount) implements PlannedUpdate {}
-
-    record DropTable(String tableName, boolean ignoresMissing) implements PlannedUpdate {}
 }

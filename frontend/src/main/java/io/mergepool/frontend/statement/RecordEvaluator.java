@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns a planned statement into the record that an attempt proposes. Changes no table, except by {@link #tryInsertDirectly}. */
 record RecordEvaluator(
         Session session, StatementStore store, @Nullable RequestId requestId, StatementDecision decision) {
-    private static final SecureRandom TABLE_IDS = new SecureRandom();
+    
 
     /**
      * @param prefersAtomic see {@link MutationStager#finishMutation}
@@ -45,33 +45,11 @@ record RecordEvaluator(
                 record.getChangesBuilder().addAllSourceVersions(versions);
                 yield record;
             }
-            case PlannedUpdate.CreateTable creation -> evaluateCreation(creation);
-            case PlannedUpdate.AlterTable alteration ->
-                AlterationEvaluator.evaluateAlteration(session, alteration.statement(), store.createRecord());
-            case PlannedUpdate.DropPartitions drop -> {
-                confirmTable(drop.table());
-                yield createRecord(drop.table().name(), drop.table().tableId())
-                        .addAllColumnNames(listUsedNames(drop))
-                        .setDroppedPartitions(drop.range())
-                        .setFingerprintOffset(StatementDecision.ALWAYS_RECORDED_OFFSET);
-            }
-            case PlannedUpdate.SetRetention retention ->
-                createRecord(retention.table().name(), retention.table().tableId())
-                        .setRetention(StatementRecord.Retention.newBuilder()
-                                .setDayCount(retention.dayCount())
-                                .setCatalogVersion(session.warehouse().readCatalogVersion(retention.table())));
-            case PlannedUpdate.DropTable drop -> evaluateDrop(drop);
+            
         };
     }
 
-    /** DROP PARTITION names the partition column. TRUNCATE, whose range is unbounded, names none. */
-    private static List<String> listUsedNames(PlannedUpdate.DropPartitions drop) {
-        BitSet columnIndexes = new BitSet();
-        if (!drop.range().equals(PartitionRange.getDefaultInstance())) {
-            drop.table().schema().partitionColumnIndex().ifPresent(columnIndexes::set);
-        }
-        return drop.table().retainNames(columnIndexes).listColumnNames();
-    }
+
 
     /** A plan may come from an outdated catalog, and can be made again only until it is committed. */
     void confirmTable(TableDefinition table) {
@@ -178,32 +156,7 @@ record RecordEvaluator(
         });
     }
 
-    private StatementRecord.Builder evaluateCreation(PlannedUpdate.CreateTable creation) {
-        StatementRecord.Builder record = createRecord(creation.tableName(), TABLE_IDS.nextLong(1, Long.MAX_VALUE));
-        if (creation.ignoresExisting()
-                && session.warehouse().listTables(session.tenantName()).stream()
-                        .anyMatch(table -> Identifiers.isSameName(table.name(), creation.tableName()))) {
-            return record.setCompletedRowCount(0);
-        }
-        StatementRecord.CreateTable.Builder definition = record.getCreateTableBuilder()
-                .setSchema(creation.schema().toMessage())
-                .setRetentionDays(creation.retentionDays())
-                .setIgnoresExisting(creation.ignoresExisting());
-        creation.shardCount().ifPresent(definition::setShardCount);
-        return record;
-    }
 
-    private StatementRecord.Builder evaluateDrop(PlannedUpdate.DropTable drop) {
-        OptionalLong tableId = session.warehouse().readTableId(session.tenantName(), drop.tableName());
-        if (tableId.isPresent()) {
-            return createRecord(drop.tableName(), tableId.getAsLong())
-                    .setDropsTable(true)
-                    .setIgnoresMissingTable(drop.ignoresMissing());
-        }
-        session.warehouse().awaitRenamesFrom(session.tenantName(), drop.tableName());
-        if (!drop.ignoresMissing()) {
-            throw SqlErrors.createTableNotFound(drop.tableName());
-        }
-        return createRecord(drop.tableName(), 0).setCompletedRowCount(0);
-    }
+
+
 }

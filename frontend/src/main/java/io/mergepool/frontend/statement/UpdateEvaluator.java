@@ -53,21 +53,7 @@ public record UpdateEvaluator(Session session, String sql) {
                         countStrictEvaluations(mutation),
                         SourceTables.fromPlan(mutation.rowPlan(), mutation.table()),
                         parts -> evaluateKeys(mutation, parts));
-            case StatementPlan.Definition(StatementSyntax.CreateTable creation) ->
-                new PlannedUpdate.CreateTable(
-                        creation.tableName(),
-                        creation.schema(),
-                        creation.shardCount(),
-                        creation.retentionDays(),
-                        creation.ignoresExisting());
-            case StatementPlan.Definition(StatementSyntax.DropTable drop) ->
-                new PlannedUpdate.DropTable(drop.tableName(), drop.ignoresMissing());
-            case StatementPlan.Definition(StatementSyntax.AlterTable alteration) ->
-                new PlannedUpdate.AlterTable(alteration);
-            case StatementPlan.DropPartitions drop ->
-                new PlannedUpdate.DropPartitions(drop.table(), drop.range().get());
-            case StatementPlan.SetRetention retention ->
-                new PlannedUpdate.SetRetention(retention.table(), retention.dayCount());
+            
             default -> throw createInvalidArgument("The statement returns rows; run it as a query, not as an update");
         };
     }

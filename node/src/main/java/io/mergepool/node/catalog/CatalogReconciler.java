@@ -1,5 +1,29 @@
 package io.mergepool.node.catalog;
 
+import java.util.List;
+import com.google.common.collect.Sets;
+import io.mergepool.protocol.CatalogTable;
+import org.slf4j.Logger;
+import java.util.Collections;
+import io.mergepool.common.EventLoop;
+import io.mergepool.node.migration.LegacyTables;
+import io.mergepool.protocol.CatalogEdit;
+import java.util.concurrent.ConcurrentHashMap;
+import io.mergepool.shard.ShardHost;
+import java.time.Duration;
+import org.slf4j.LoggerFactory;
+import java.util.concurrent.Executor;
+import io.mergepool.common.ErrorCode;
+import java.util.function.Predicate;
+import io.mergepool.node.routing.Peers;
+import java.util.stream.Collectors;
+import io.mergepool.protocol.CatalogTenant;
+import io.mergepool.format.TableSchema;
+import io.mergepool.common.MergepoolException;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import io.mergepool.protocol.TenantTable;
+import java.util.Set;
 import io.mergepool.protocol.CatalogTableOrBuilder;
 
 /**
@@ -80,15 +104,17 @@ return !placement.getIsDropping() && snapshot.findTable(placement.getTableId()).
 }
 
 /** Blocks until the placement reflects this node's replica of the tenant's catalog. */
-void reconcileTenant(String tenantName) {
+private void reconcileTenant(String tenantName) {
 logTenant(tenantName);
-CatalogSnapshot snapshot = catalog.getSnapshot();
 // Drops come first, because a full store refuses new manifests.
-if (snapshot.getMessage().getTablesList().stream().anyMatch(placement -> needsDrop(snapshot, placement))) {
+dropPlacements(tenantName);
+listUnplacedTables(catalog.getSnapshot(), tenantName).forEach(table -> placeTable(tenantName, table));
+}
+
+/** Makes the owners drop the shards of the tables that have left the tenant catalogs. */
+void dropPlacements(String tenantName) {
 peers.publishUpdate(tenantName, (current, builder) -> builder.getTablesBuilderList().stream()
 .filter(placement -> needsDrop(current, placement)).forEach(placement -> placement.setIsDropping(true)));
-}
-listUnplacedTables(snapshot, tenantName).forEach(table -> placeTable(tenantName, table));
 }
 
 /** Blocks until the home stream has a tenant that is new, or from before format version 4. */

@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
 
 /** One call's credential, checked against this node's copy of the catalog. */
 public record GroupTenantAccess(
-        TenantCredential credential, Warehouse warehouse, Catalog catalog, RunningOperations operations)
+        TenantCredential credential, Warehouse warehouse, Catalog catalog)
         implements TenantAccess {
     @Override
     public String getTenantName() {
@@ -29,19 +29,5 @@ public record GroupTenantAccess(
         credential.checkToken(catalog.getSnapshot());
     }
 
-    @Override
-    public long runStatement(LongSupplier statement) {
-        CompletableFuture<Void> end = new CompletableFuture<>();
-        var _ = operations.runOperation(
-                RunningOperations.selectTenant(getTenantName()),
-                snapshot -> snapshot.hasTenant(getTenantName(), getTenantId()),
-                () -> end);
-        try {
-            catalog.checkLease();
-            checkToken();
-            return statement.getAsLong();
-        } finally {
-            end.complete(null);
-        }
-    }
+
 }

@@ -1,5 +1,9 @@
 package io.mergepool.node.catalog;
 
+import io.mergepool.protocol.CatalogEdit;
+import java.util.concurrent.CompletableFuture;
+import io.mergepool.protocol.TenantCatalog;
+import io.mergepool.node.rpc.Futures;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
@@ -30,21 +34,39 @@ public final class Tenants {
 
     private final Catalog catalog;
     private final Peers peers;
-    private final CatalogBarrier barrier;
+    private final CatalogLog log;
+private final CatalogReconciler reconciler;
 
-    public Tenants(Catalog catalog, Peers peers, CatalogBarrier barrier) {
+    public Tenants(Catalog catalog, Peers peers, CatalogLog log, CatalogReconciler reconciler) {
         this.catalog = catalog;
         this.peers = peers;
-        this.barrier = barrier;
+        this.log = log;
+this.reconciler = reconciler;
     }
 
     public TenantCredential authenticateTenant(String token) {
         ByteString tokenHash = Secrets.hashToken(token);
-        return catalog.findEntry(snapshot -> snapshot.findCredential(tokenHash))
+        catalog.checkLease();
+return catalog.getSnapshot().findCredential(tokenHash).or(() -> readCredential(tokenHash))
                 .orElseThrow(() -> new MergepoolException(ErrorCode.UNAUTHENTICATED, "The bearer token is not valid"));
     }
 
-    /** Throws UNAUTHENTICATED if this node has seen the revocation of {@code credential}. Does not block. */
+    /** Asks every stream, since a token does not name its tenant. An unavailable stream delays no token that another has. */
+private Optional<TenantCredential> readCredential(ByteString tokenHash) {
+CatalogSnapshot snapshot = catalog.readSnapshot();
+findUnloggedTenant(snapshot, tokenHash).ifPresent(reconciler::logTenant);
+CompletableFuture<Optional<TenantCredential>> match = new CompletableFuture<>();
+CompletableFuture<Optional<TenantCredential>> allStreams = Futures.collectResults(snapshot.listHomeStreams().stream()
+.map(streamIndex -> log.refreshStream(streamIndex).thenApply(current -> current.findCredential(tokenHash)).thenApply(credential -> credential.isPresent() && match.complete(credential))).toList())
+.thenApply(_ -> match.getNow(Optional.empty()));
+return Futures.awaitResult(match.applyToEither(allStreams, credential -> credential), "read the tenant catalogs");
+}
+
+private static Optional<String> findUnloggedTenant(CatalogSnapshot snapshot, ByteString tokenHash) {
+return snapshot.getMessage().getTenantsList().stream().filter(tenant -> tenant.getTokenHash().equals(tokenHash)).map(tenant -> tenant.getPolicy().getTenantName()).findAny();
+}
+
+/** Throws UNAUTHENTICATED if this node has seen the revocation of {@code credential}. Does not block. */
     public void checkToken(TenantCredential credential) {
         credential.checkToken(catalog.getSnapshot());
     }
@@ -80,7 +102,9 @@ public final class Tenants {
                     .setChangeVersion(builder.getVersion() + 1)
                     .setTokenHash(tokenHash));
             HomeStreams.assignHomeStreams(builder);
-        });
+});
+reconciler.logTenant(tenantName);
+peers.publishStream(catalog.getSnapshot().getHomeStream(tenantName));
     }
 
     public TenantPolicy updateTenant(TenantUpdate update) {
@@ -95,22 +119,24 @@ public final class Tenants {
         return Objects.requireNonNull(policy.get());
     }
 
-    /** A node that cannot be reached refuses the old token after its next catalog poll. */
-    public void rotateToken(TenantReference tenant, ByteString tokenHash) {
-        peers.publishUpdate((current, builder) -> {
-            if (!hasToken(current, tenant.getTenantName(), tokenHash)) {
-                startChange(
-                                builder,
-                                tenant.getTenantName(),
-                                tenant.hasCatalogVersion() ? tenant.getCatalogVersion() : Long.MAX_VALUE)
-                        .setTokenHash(tokenHash);
-            }
-        });
-    }
+/** The log refuses the old token at once. A node that cannot be reached refuses it after its next catalog poll. */
+public void rotateToken(TenantReference reference, ByteString tokenHash) {
+String tenantName = reference.getTenantName();
+var _ = catalog.readSnapshot();
+reconciler.logTenant(tenantName);
+CatalogSnapshot snapshot = log.readTenant(tenantName);
+if (!hasToken(snapshot, tenantName, tokenHash)) {
+// This fences an attempt that arrives late, and max_token_version one that pauses after it.
+peers.publishUpdate((_, builder) -> startChange(builder, tenantName, reference.hasCatalogVersion() ? reference.getCatalogVersion() : Long.MAX_VALUE));
+TenantCatalog logged = snapshot.findTenantCatalog(tenantName).orElseThrow(() -> createNotFoundError(tenantName));
+log.commitEdit(snapshot.findTenant(tenantName).orElseThrow(), CatalogEdit.newBuilder().setSetToken(CatalogEdit.SetToken.newBuilder().setTokenHash(tokenHash).setMaxTokenVersion(logged.getTokenVersion())));
+}
+peers.publishStream(snapshot.getHomeStream(tenantName));
+}
 
     /** Throws INVALID_ARGUMENT if {@code tokenHash} is malformed or another tenant's. */
     private static boolean hasToken(CatalogSnapshot snapshot, String tenantName, ByteString tokenHash) {
-        Optional<String> ownerName = snapshot.findCredential(tokenHash).map(TenantCredential::tenantName);
+        Optional<String> ownerName = snapshot.findCredential(tokenHash).map(TenantCredential::tenantName).or(() -> findUnloggedTenant(snapshot, tokenHash));
         if (tokenHash.size() != TOKEN_HASH_BYTES
                 || !ownerName.orElse(tenantName).equals(tenantName)) {
             throw new MergepoolException(
@@ -122,13 +148,12 @@ public final class Tenants {
     }
 
     /**
-     * Revokes a tenant's token, starts to drop its tables and waits for its statements. Returns the tenant's id for
+     * Revokes a tenant's token and starts to drop its tables. Returns the tenant's id for
      * {@link #finishDeletion}, or nothing if the name is free or belongs to a tenant that was created later.
      */
     public OptionalLong startDeletion(TenantDeletion deletion) {
         String tenantName = deletion.getTenantName();
-        Optional<CatalogTenant> deletedTenant = catalog.applyUpdate(
-                        null,
+        Optional<CatalogTenant> deletedTenant = peers.publishUpdate(
                         (_, builder) -> findTenant(builder, tenantName)
                                 .filter(tenant -> tenant.getFirstPolicyVersion() <= deletion.getPolicyVersion())
                                 .ifPresent(tenant -> {
@@ -142,11 +167,22 @@ public final class Tenants {
                                 }))
                 .findTenant(tenantName)
                 .filter(CatalogTenant::getIsDeleting);
-        deletedTenant.ifPresent(_ -> barrier.awaitConfirmations(RunningOperations.selectTenant(tenantName)));
+        deletedTenant.ifPresent(this::logDeletion);
         return deletedTenant.stream().mapToLong(CatalogTenant::getTenantId).findAny();
     }
 
-    /** Returns whether the current catalog still has the tenant, so that no successor can exist yet. */
+    /** No record of the tenant commits after this. A damaged stream logs nothing, so it needs no such edit. */
+private void logDeletion(CatalogTenant tenant) {
+try {
+log.commitEdit(tenant, CatalogEdit.newBuilder().setDeleteTenant(CatalogEdit.DeleteTenant.getDefaultInstance()));
+} catch (MergepoolException error) {
+if (error.getCode() != ErrorCode.CORRUPT_DATA) {
+throw error;
+}
+}
+}
+
+/** Returns whether the current catalog still has the tenant, so that no successor can exist yet. */
     public boolean isBeingDeleted(String tenantName, long tenantId) {
         return catalog.readSnapshot()
                 .findTenant(tenantName)
@@ -216,7 +252,7 @@ public final class Tenants {
             GroupCatalog.Builder catalog, String tenantName, long catalogVersion) {
         CatalogTenant.Builder tenant = findTenant(catalog, tenantName)
                 .orElseThrow(
-                        () -> new MergepoolException(ErrorCode.NOT_FOUND, "Tenant " + tenantName + " does not exist"));
+                        () -> createNotFoundError(tenantName));
         if (tenant.getIsDeleting()) {
             throw new MergepoolException(ErrorCode.NOT_FOUND, describeDeletion(tenantName));
         }
@@ -232,4 +268,8 @@ public final class Tenants {
         return "The deletion of tenant %s is unfinished; `mergepool tenant delete %s` completes it"
                 .formatted(tenantName, tenantName);
     }
+
+private static MergepoolException createNotFoundError(String tenantName) {
+return new MergepoolException(ErrorCode.NOT_FOUND, "Tenant " + tenantName + " does not exist");
+}
 }

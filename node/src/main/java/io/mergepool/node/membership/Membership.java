@@ -63,12 +63,12 @@ public final class Membership implements AutoCloseable {
     private boolean hasTakeoverReserve;
     private long nextProbeNanos = System.nanoTime();
 
-    public Membership(GroupMember self, Catalog catalog, Peers peers, ShardHost host, CatalogBarrier barrier) {
+    public Membership(GroupMember self, Catalog catalog, Peers peers, ShardHost host) {
         this.self = self;
         this.catalog = catalog;
         this.peers = peers;
         this.host = host;
-        this.reconciler = new ShardReconciler(catalog, peers, host, new DropConfirmations(barrier));
+        this.reconciler = new ShardReconciler(catalog, peers, host);
         this.balancer = new ShardBalancer(self, catalog, peers, host, wakeUps::release);
         this.linkMonitor = new LinkMonitor(peers::sendProbe);
         this.failureMonitor = new FailureMonitor(catalog, peers, host, linkMonitor);

@@ -223,10 +223,7 @@ final class ShardBalancer {
     private CompletableFuture<Map<ShardId, OwnedBacklog>> readBacklogs(CatalogSnapshot snapshot, List<ShardId> shards) {
         return Futures.collectResults(shards.stream()
                         .flatMap(shard -> snapshot
-                                .findTable(shard.getTableId())
-                                .flatMap(table ->
-                                        snapshot.findMember(table.entry().getNodeNames(shard.getShardIndex())))
-                                .stream())
+                                .findOwner(shard.getTableId(), shard.getShardIndex()).stream())
                         .distinct()
                         .map(owner -> Futures.<ShardBacklogSizes>startCall(
                                         observer -> peers.getConnection(owner.getNodeId(), owner.getAddress())

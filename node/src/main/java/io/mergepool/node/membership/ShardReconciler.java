@@ -1,5 +1,6 @@
 package io.mergepool.node.membership;
 
+import io.mergepool.protocol.CatalogTable;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.node.catalog.Catalog;
@@ -26,17 +27,17 @@ final class ShardReconciler {
     private final Catalog catalog;
     private final Peers peers;
     private final ShardHost host;
-    private final DropConfirmations dropConfirmations;
+    
     private final Set<ShardId> busyShards = ConcurrentHashMap.newKeySet();
     private final Set<ShardId> droppedShards = ConcurrentHashMap.newKeySet();
     private final Set<ShardId> failingShards = ConcurrentHashMap.newKeySet();
     private final Set<ShardId> missingShards = new HashSet<>();
 
-    ShardReconciler(Catalog catalog, Peers peers, ShardHost host, DropConfirmations dropConfirmations) {
+    ShardReconciler(Catalog catalog, Peers peers, ShardHost host) {
         this.catalog = catalog;
         this.peers = peers;
         this.host = host;
-        this.dropConfirmations = dropConfirmations;
+        
     }
 
     /** Starts the missing transitions, and returns whether none was missing. One thread calls it. */
@@ -46,26 +47,26 @@ final class ShardReconciler {
         Set<ShardId> assignedShards = new HashSet<>();
         boolean isReconciled = true;
         missingShards.clear();
-        for (CatalogSnapshot.Table table : snapshot.listTables()) {
-            List<String> nodeNames = table.entry().getNodeNamesList();
+        for (CatalogTable table : snapshot.getMessage().getTablesList()) {
+            List<String> nodeNames = table.getNodeNamesList();
             for (int shardIndex = 0; shardIndex < nodeNames.size(); shardIndex++) {
                 if (snapshot.findMember(nodeNames.get(shardIndex))
                         .filter(member -> member.getNodeId().equals(host.getNodeId()))
                         .isEmpty()) {
                     continue;
                 }
-                ShardId shard = CatalogSnapshot.createShardId(table.definition().tableId(), shardIndex);
+                ShardId shard = CatalogSnapshot.createShardId(table.getTableId(), shardIndex);
                 assignedShards.add(shard);
-                if (table.entry().getIsDropping()) {
+                if (table.getIsDropping()) {
                     isReconciled = false;
-                    advanceDrop(snapshot, table, shard);
+                    advanceDrop( table, shard);
                 } else if (!ownedShards.contains(shard)) {
                     // A shard that cannot be opened must not keep the node from becoming ready.
                     if (!failingShards.contains(shard)) {
                         isReconciled = false;
                         missingShards.add(shard);
                     }
-                    int homeStreamIndex = snapshot.getHomeStream(table.entry().getTenantName());
+                    int homeStreamIndex = snapshot.getHomeStream(table.getTenantName());
                     startTransition(shard, "acquire", _ -> host.acquireShard(shard, homeStreamIndex));
                 }
             }
@@ -86,13 +87,12 @@ final class ShardReconciler {
         return missingShards;
     }
 
-    /** Each owner drops its shards. The owner of shard 0 then removes the table from the catalog, once every node has read the drop. */
-    private void advanceDrop(CatalogSnapshot snapshot, CatalogSnapshot.Table table, ShardId shard) {
-        boolean mayRemoveTable =
-                shard.getShardIndex() == 0 && dropConfirmations.pollConfirmation(snapshot, shard.getTableId());
+    /** Each owner drops its shards. The owner of shard 0 then removes the table's placement. */
+    private void advanceDrop( CatalogTable table, ShardId shard) {
+        
         if (!droppedShards.contains(shard)) {
             startTransition(shard, "drop", _ -> host.dropShard(shard).thenRun(() -> droppedShards.add(shard)));
-        } else if (mayRemoveTable && isDropped(table)) {
+        } else if (shard.getShardIndex() == 0 && isDropped(table)) {
             peers.publishUpdate((current, builder) -> builder.clearTables()
                     .addAllTables(current.getMessage().getTablesList().stream()
                             .filter(entry -> entry.getTableId() != shard.getTableId())
@@ -100,12 +100,12 @@ final class ShardReconciler {
         }
     }
 
-    private boolean isDropped(CatalogSnapshot.Table table) {
+    private boolean isDropped(CatalogTable table) {
         return Futures.awaitResult(
-                        Futures.collectResults(table.listShards().stream()
+                        Futures.collectResults(CatalogSnapshot.listShardIds(table.getTableId(), table.getNodeNamesCount()).stream()
                                 .map(host::readManifest)
                                 .toList()),
-                        "read the manifests of table " + table.definition().name())
+                        "read the manifests of table_id=" + table.getTableId())
                 .stream()
                 .allMatch(manifest -> manifest.map(Manifest::getIsDropped).orElse(true));
     }

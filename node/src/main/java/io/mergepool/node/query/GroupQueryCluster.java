@@ -1,5 +1,7 @@
 package io.mergepool.node.query;
 
+import io.mergepool.protocol.CatalogTable;
+import io.mergepool.protocol.TenantTable;
 import com.google.common.base.Suppliers;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ErrorReason;
@@ -83,10 +85,11 @@ public final class GroupQueryCluster implements QueryCluster {
     @Override
     public IntFunction<QueryNode> getOwners(TableDefinition definition) {
         CatalogSnapshot snapshot = catalog.getSnapshot();
-        CatalogSnapshot.Table table = snapshot.getActiveTable(definition);
+        var _ = snapshot.getActiveTable(definition);
+CatalogTable placement = snapshot.findPlacement(definition.tableId()).orElseThrow(() -> new MergepoolException(ErrorCode.NOT_OWNER, "Table %s has no placement".formatted(definition.name())));
         // Without a member to ask, this node answers NOT_OWNER and the query is repeated.
         Map<String, QueryNode> nodes = getNodesByName(snapshot);
-        return shardIndex -> nodes.getOrDefault(table.entry().getNodeNames(shardIndex), localNode);
+        return shardIndex -> nodes.getOrDefault(placement.getNodeNames(shardIndex), localNode);
     }
 
     private Map<String, QueryNode> getNodesByName(CatalogSnapshot snapshot) {
@@ -113,7 +116,7 @@ public final class GroupQueryCluster implements QueryCluster {
                 .findTable(tableId)
                 .orElseThrow(() ->
                         new MergepoolException(ErrorCode.NOT_OWNER, "This node has no table with table_id=" + tableId))
-                .getStoredDefinition();
+                .definition();
     }
 
     @Override
@@ -183,20 +186,17 @@ public final class GroupQueryCluster implements QueryCluster {
         }
     }
 
-    @Override
-    public long checkNames(Collection<PlanNode.Scan> scans) {
-        CatalogSnapshot snapshot = catalog.getSnapshot();
-        scans.forEach(scan -> snapshot.getActiveTable(scan.table()).checkScannedNames(scan));
-        return snapshot.getMessage().getVersion();
-    }
+@Override
+public long checkNames(Collection<PlanNode.Scan> scans) {
+CatalogSnapshot snapshot = catalog.getSnapshot();
+scans.forEach(scan -> snapshot.checkUnchanged(scan.table(), TenantTable::getDefinitionVersion));
+return scans.stream().mapToLong(scan -> scan.table().version()).max().orElse(0);
+}
 
     @Override
     public void checkNamesUnchanged(List<ShardId> shards, long catalogVersion) {
         CatalogSnapshot snapshot = catalog.getSnapshot();
-        if (snapshot.getMessage().getVersion() > catalogVersion
-                && shards.stream()
-                        .flatMap(shard -> snapshot.findTable(shard.getTableId()).stream())
-                        .anyMatch(table -> table.entry().getNamesVersion() > catalogVersion)) {
+        if (shards.stream().anyMatch(shard -> snapshot.findTable(shard.getTableId()).filter(table -> table.entry().getDefinitionVersion() <= catalogVersion).isEmpty())) {
             // The coordinator repeats the query after this error, and so checks its names again.
             throw new MergepoolException(
                     ErrorCode.NOT_OWNER, "A table of the query was altered after catalog_version=" + catalogVersion);

@@ -1,5 +1,6 @@
 package io.mergepool.node.query;
 
+import java.util.function.Consumer;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Stopwatch;
@@ -40,6 +41,7 @@ public final class GroupQueryRunner implements QueryRunner {
 
     private final QueryEngine engine;
     private final Catalog catalog;
+private final Consumer<String> tenantRefresher;
 
     /** @param localRowCount the rows of this node's shards at the time */
     private record CachedStatistics(TableStatistics statistics, long localRowCount, long expiryNanos) {}
@@ -50,14 +52,16 @@ public final class GroupQueryRunner implements QueryRunner {
             .executor(Runnable::run)
             .build();
 
-    public GroupQueryRunner(QueryEngine engine, Catalog catalog) {
+    /** @param tenantRefresher starts to read the catalog of the tenant whose name it is given */
+public GroupQueryRunner(QueryEngine engine, Catalog catalog, Consumer<String> tenantRefresher) {
+this.tenantRefresher = tenantRefresher;
         this.engine = engine;
         this.catalog = catalog;
     }
 
     @Override
     public BatchIterator executeQuery(PlanNode plan, QueryOptions options) {
-        return runOnOwners(options.timeout(), usedTime -> engine.executeQuery(plan, options, usedTime));
+        return runOnOwners(options.tenantName(), options.timeout(), usedTime -> engine.executeQuery(plan, options, usedTime));
     }
 
     @Override
@@ -72,7 +76,7 @@ public final class GroupQueryRunner implements QueryRunner {
             return cached.statistics;
         }
         TableStatistics statistics =
-                runOnOwners(Futures.REQUEST_TIMEOUT, _ -> engine.readStatistics(table, Futures.REQUEST_TIMEOUT));
+                runOnOwners(table.tenantName(), Futures.REQUEST_TIMEOUT, _ -> engine.readStatistics(table, Futures.REQUEST_TIMEOUT));
         Duration lifetime = Duration.ofMillis(
                 Math.clamp(statistics.rowCount() / ROWS_PER_CACHED_MILLISECOND, 2000, MAX_CACHED_MILLIS));
         statisticsByTableId.put(
@@ -82,7 +86,7 @@ public final class GroupQueryRunner implements QueryRunner {
     }
 
     /** {@code attempt} receives the part of {@code queryTimeout} that earlier attempts have used. */
-    private <T> T runOnOwners(Duration queryTimeout, Function<Duration, T> attempt) {
+    private <T> T runOnOwners(String tenantName, Duration queryTimeout, Function<Duration, T> attempt) {
         Stopwatch stopwatch = Stopwatch.createStarted();
         QueryRetryWindow window = new QueryRetryWindow(queryTimeout);
         boolean hasWaitedInFull = false;
@@ -112,6 +116,7 @@ public final class GroupQueryRunner implements QueryRunner {
                 }
                 // The refresh is not awaited, so the deadline applies even while the store is unreachable.
                 var _ = catalog.refreshSnapshot();
+tenantRefresher.accept(tenantName);
                 int waiterCount = Math.min(MAX_RESUME_INTERVAL_COUNT, catalog.getWaiterCount());
                 // Some of the waiting queries are due soon, and the first to succeed wakes the others.
                 hasWaitedInFull = !QueryBackoff.awaitAttempt(

@@ -1,5 +1,7 @@
 package io.mergepool.node.routing;
 
+import java.util.concurrent.ConcurrentHashMap;
+import io.mergepool.node.rpc.Futures;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
@@ -63,11 +65,13 @@ public final class GroupWarehouse implements Warehouse {
     private final ShardRouter router;
     private final BatchRouter batchRouter;
 
-    private final RunningOperations operations;
+    
     private final ProducerPool producers;
     private final TenantCredential caller;
-    private final List<Long> initialFenceIds;
-    private final Map<Long, List<Long>> initialRequestFences;
+    
+    
+/** The latest result of the caller's lookups of each table. */
+private final Map<Long, TableDefinition> plannedTablesById = new ConcurrentHashMap<>();
 
     /** Creates a warehouse without a caller, which only authenticates. */
     public GroupWarehouse(
@@ -75,18 +79,17 @@ public final class GroupWarehouse implements Warehouse {
             Tenants tenants,
             Tables tables,
             ShardRouter router,
-            BatchRouter batchRouter,
-            RunningOperations operations) {
+            BatchRouter batchRouter) {
         this.catalog = catalog;
         this.tenants = tenants;
         this.tables = tables;
         this.router = router;
         this.batchRouter = batchRouter;
-        this.operations = operations;
+        
         this.producers = new ProducerPool();
         this.caller = TenantCredential.NONE;
-        this.initialFenceIds = List.of();
-        this.initialRequestFences = Map.of();
+        
+        
     }
 
     private GroupWarehouse(GroupWarehouse shared, TenantCredential caller) {
@@ -95,17 +98,17 @@ public final class GroupWarehouse implements Warehouse {
         this.tables = shared.tables;
         this.router = shared.router;
         this.batchRouter = shared.batchRouter;
-        this.operations = shared.operations;
+        
         this.producers = shared.producers;
         this.caller = caller;
-        this.initialFenceIds = DefinitionRequest.listFenceIds(catalog.getSnapshot(), caller.tenantName());
-        this.initialRequestFences = catalog.getSnapshot().getRequestFencesByTableId();
+        
+        
     }
 
     @Override
     public TenantAccess authenticateTenant(String token) {
         TenantCredential credential = tenants.authenticateTenant(token);
-        return new GroupTenantAccess(credential, new GroupWarehouse(this, credential), catalog, operations);
+        return new GroupTenantAccess(credential, new GroupWarehouse(this, credential), catalog);
     }
 
     /** A token that is still valid after a lookup by the tenant's name proves that the result is its tenant's. */
@@ -114,102 +117,40 @@ public final class GroupWarehouse implements Warehouse {
         return result;
     }
 
-    private DefinitionRequest createDefinitionRequest(long definitionId) {
-        return new DefinitionRequest(caller, definitionId, initialFenceIds);
-    }
 
-    /**
-     * Starts {@code change} if the token and the names of {@code table} are current, and {@code requestId} is not fenced. A change of
-     * those names, and such a fence, waits for it.
-     */
-    private <T> CompletableFuture<T> changeRows(
-            TableDefinition table, @Nullable RequestId requestId, Supplier<CompletableFuture<T>> change) {
-        Function<CatalogSnapshot.Table, Optional<MergepoolException>> refusalFinder =
-                current -> current.findStaleName(table)
-                        .or(() -> Optional.ofNullable(requestId)
-                                .map(GroupWarehouse::hashRequest)
-                                .flatMap(current::findRequestFence));
-        return operations.runOperation(
-                RunningOperations.selectTable(table.tableId()),
-                snapshot -> snapshot.findTable(table.tableId())
-                        .flatMap(refusalFinder)
-                        .isEmpty(),
-                () -> {
-                    catalog.checkLease();
-                    CatalogSnapshot snapshot = catalog.getSnapshot();
-                    caller.checkToken(snapshot);
-                    refusalFinder.apply(snapshot.getActiveTable(table)).ifPresent(error -> {
-                        throw error;
-                    });
-                    if (snapshot.hasPendingRename(table.tableId())) {
-                        // The name is back after two renames, or a lookup has overtaken one.
-                        throw StaleNameException.createRenamedError(table.name());
-                    }
-                    if (requestId != null) {
-                        snapshot.getActiveTable(table)
-                                .checkNoEvictedFence(
-                                        hashRequest(requestId),
-                                        initialRequestFences.getOrDefault(table.tableId(), List.of()));
-                    }
-                    return change.get();
-                });
-    }
 
-    private static long hashRequest(RequestId requestId) {
-        return LedgerStates.createRequest(requestId).getRequestHash();
-    }
 
-    private <T> CompletableFuture<T> runStatementOperation(
-            TableDefinition table, @Nullable RequestId requestId, Supplier<CompletableFuture<T>> change) {
-        return new OutageTimeout(LEASE_CHECK_INTERVAL, catalog::checkLease)
-                .limitWait(changeRows(table, requestId, change));
-    }
+
+
+
+private <T> CompletableFuture<T> runStatementOperation(TableDefinition table, Supplier<CompletableFuture<T>> change) {
+return new OutageTimeout(LEASE_CHECK_INTERVAL, catalog::checkLease).limitWait(Futures.startOperation(() -> {
+catalog.checkLease();
+CatalogSnapshot snapshot = catalog.getSnapshot();
+caller.checkToken(snapshot);
+if (snapshot.getActiveTable(table).entry().getNamesVersion() > table.version()) {
+throw StaleNameException.createError("Table %s or one of its columns lost its name".formatted(table.name()));
+}
+return change.get();
+}));
+}
 
     @Override
     public OptionalLong readTableId(String tenantName, String tableName) {
-        return checkLookup(tables.readTableId(tenantName, tableName));
+        return checkLookup(tables.readTenant(tenantName).findTable(tenantName, tableName).stream().mapToLong(table -> table.definition().tableId()).findAny());
     }
 
-    @Override
-    public void createTable(
-            long definitionId,
-            String tenantName,
-            String tableName,
-            long tableId,
-            TableSchema schema,
-            OptionalInt shardCount,
-            int retentionDays) {
-        tables.createTable(
-                createDefinitionRequest(definitionId), tableName, tableId, schema, shardCount, retentionDays);
-    }
 
-    @Override
-    public void alterTable(long definitionId, long tableId, String tableName, TableAlteration alteration) {
-        tables.alterTable(
-                createDefinitionRequest(definitionId),
-                tableId,
-                tableName,
-                alteration,
-                table -> router.executeOperations(
-                                table.definition(),
-                                copyOperation(
-                                        ShardOperation.newBuilder()
-                                                .setExtendedSchema(table.entry().getSchema()),
-                                        IntStream.range(0, table.definition().shardCount())
-                                                .boxed()
-                                                .toList()),
-                                null)
-                        .join());
-    }
 
-    @Override
-    public void dropTable(long definitionId, long tableId, String tableName) {
-        tables.dropTable(createDefinitionRequest(definitionId), tableId, tableName);
-    }
+
+
+
 
     @Override
     public Optional<TableDefinition> findTable(String tenantName, String tableName) {
-        return checkLookup(tables.findTable(tenantName, tableName));
+        Optional<TableDefinition> table = checkLookup(tables.findTable(tenantName, tableName));
+table.ifPresent(planned -> plannedTablesById.put(planned.tableId(), planned));
+return table;
     }
 
     @Override
@@ -292,52 +233,22 @@ public final class GroupWarehouse implements Warehouse {
                 .thenApply(batchNumber -> batchNumber < 0 ? OptionalLong.empty() : OptionalLong.of(batchNumber));
     }
 
-    @Override
-    public void awaitRenamesFrom(String tenantName, String tableName) {
-        tables.awaitRenamesFrom(tenantName, tableName);
-    }
 
-    @Override
-    public void awaitOutdatedChanges(long tableId) {
-        tables.awaitOutdatedChanges(tableId);
-    }
 
-    @Override
-    public long readCatalogVersion(TableDefinition table) {
-        return tables.readCatalogVersion(table);
-    }
 
-    @Override
-    public void setRetention(long definitionId, long tableId, String tableName, int dayCount, long catalogVersion) {
-        tables.setRetention(createDefinitionRequest(definitionId), tableId, tableName, dayCount, catalogVersion);
-    }
 
-    @Override
-    public void fenceDefinition(long definitionId) {
-        tables.fenceDefinition(createDefinitionRequest(definitionId));
-    }
 
-    @Override
-    public CompletableFuture<Void> dropPartitions(
-            TableDefinition table, PartitionRange range, @Nullable RequestId requestId) {
-        List<Integer> shardIndexes =
-                IntStream.range(0, table.shardCount()).boxed().toList();
-        return runStatementOperation(
-                        table,
-                        requestId,
-                        () -> router.executeOperations(
-                                table,
-                                copyOperation(ShardOperation.newBuilder().setDroppedPartitions(range), shardIndexes),
-                                Objects.requireNonNullElseGet(requestId, producers::acquireRequestId)))
-                .thenRun(() -> {});
-    }
+
+
+
+
+
+
 
     @Override
     public CompletableFuture<Void> checkShards(
             TableDefinition table, Map<Integer, ByteString> mutationsByShard, @Nullable RequestId requestId) {
-        return runStatementOperation(
-                        table,
-                        requestId,
+        return runStatementOperation(table,
                         () -> router.collectResults(
                                 table, listOperations(mutationsByShard, ShardOperation.Builder::setCheck), requestId))
                 .thenAccept(results -> ShardOutcome.checkOutcomes(
@@ -347,9 +258,7 @@ public final class GroupWarehouse implements Warehouse {
     @Override
     public CompletableFuture<Map<Integer, ShardOutcome>> mutateShards(
             TableDefinition table, Map<Integer, ByteString> mutationsByShard, boolean isChecked, RequestId requestId) {
-        return runStatementOperation(
-                        table,
-                        requestId,
+        return runStatementOperation(table,
                         () -> router.collectResults(
                                 table,
                                 listOperations(
@@ -361,23 +270,10 @@ public final class GroupWarehouse implements Warehouse {
                 .thenApply(results -> Maps.transformValues(results, ShardErrors::getOutcome));
     }
 
-    @Override
-    public CompletableFuture<Map<Integer, ShardOutcome>> findOutcomes(
-            TableDefinition table, Set<Integer> shardIndexes, RequestId requestId) {
-        tables.awaitOutdatedChanges(table.tableId());
-        Map<Integer, ShardOutcome> outcomes =
-                readOutcomes(table, shardIndexes, requestId).join();
-        if (outcomes.values().stream().allMatch(ShardOutcome::isComplete)) {
-            return CompletableFuture.completedFuture(outcomes);
-        }
-        // Otherwise another attempt would continue if the lost name returned.
-        if (SafetyRule.REQUEST_IS_FENCED_BEFORE_PARTIAL_OUTCOME.isEnforced()) {
-            tables.fenceRequest(table, hashRequest(requestId));
-        }
-        return readOutcomes(table, shardIndexes, requestId);
-    }
 
-    private CompletableFuture<Map<Integer, ShardOutcome>> readOutcomes(
+
+    @Override
+public CompletableFuture<Map<Integer, ShardOutcome>> findOutcomes(
             TableDefinition table, Set<Integer> shardIndexes, RequestId requestId) {
         return router.executeOperations(
                         table,

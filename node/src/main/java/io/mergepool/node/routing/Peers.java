@@ -1,5 +1,6 @@
 package io.mergepool.node.routing;
 
+import io.mergepool.protocol.CatalogReference;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogSnapshot;
 import io.mergepool.node.membership.BrokenLinks;
@@ -84,15 +85,20 @@ public final class Peers implements AutoCloseable {
 
     /** Waits briefly until the other nodes have read {@code updated}, and returns it. */
     public CatalogSnapshot publishSnapshot(CatalogSnapshot updated) {
-        return Futures.awaitResult(notifyMembers(updated), "publish the catalog");
+        return Futures.awaitResult(notifyMembers(updated, CatalogReference.getDefaultInstance()), "publish the catalog");
     }
 
     /** Like {@link #publishUpdate}, but does not block. */
     public CompletableFuture<CatalogSnapshot> startUpdate(BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change) {
-        return catalog.updateCatalog(change).thenCompose(this::notifyMembers);
+        return catalog.updateCatalog(change).thenCompose(updated -> notifyMembers(updated, CatalogReference.getDefaultInstance()));
     }
 
-    private CompletableFuture<CatalogSnapshot> notifyMembers(CatalogSnapshot updated) {
+    /** Waits briefly until the other nodes have read the tenant catalogs of a stream. Those that miss it poll. */
+public void publishStream(int streamIndex) {
+Futures.awaitResult(notifyMembers(catalog.getSnapshot(), CatalogReference.newBuilder().setStreamIndex(streamIndex).build()), "publish the catalog");
+}
+
+private CompletableFuture<CatalogSnapshot> notifyMembers(CatalogSnapshot updated, CatalogReference reference) {
         Map<String, String> addressesByNodeId = new TreeMap<>();
         // A drained node is no member, but serves clients.
         host.getLiveNodes().forEach(node -> addressesByNodeId.put(node.nodeId(), node.address()));
@@ -101,16 +107,16 @@ public final class Peers implements AutoCloseable {
                 .forEach(member -> addressesByNodeId.put(member.getNodeId(), member.getAddress()));
         addressesByNodeId.remove(host.getNodeId());
         return Futures.collectResults(addressesByNodeId.entrySet().stream()
-                        .map(entry -> notifyNode(entry.getKey(), entry.getValue()))
+                        .map(entry -> notifyNode(entry.getKey(), entry.getValue(), reference))
                         .toList())
                 .thenApply(_ -> updated);
     }
 
     /** Completes with whether the node has read the catalog. */
-    private CompletableFuture<Boolean> notifyNode(String nodeId, String address) {
+    private CompletableFuture<Boolean> notifyNode(String nodeId, String address, CatalogReference reference) {
         return Futures.<Empty>startCall(observer -> getConnection(nodeId, address)
                         .createStub(NOTIFICATION_TIMEOUT)
-                        .refreshCatalog(Empty.getDefaultInstance(), observer))
+                        .refreshCatalog(reference, observer))
                 .handle((_, error) -> error == null);
     }
 

@@ -199,12 +199,12 @@ public final class ShardRouter {
     private <T> Map<ShardOwner, List<T>> groupByOwner(
             TableDefinition definition, List<T> items, ToIntFunction<T> getShardIndex) {
         CatalogSnapshot snapshot = catalog.getSnapshot();
-        CatalogSnapshot.Table table = snapshot.getActiveTable(definition);
+        var _ = snapshot.getActiveTable(definition);
         Map<ShardOwner, List<T>> groups = new LinkedHashMap<>();
 
         for (T item : items) {
             // Without a member to ask, the local owner answers NOT_OWNER and the request is repeated.
-            ShardOwner owner = snapshot.findMember(table.entry().getNodeNames(getShardIndex.applyAsInt(item)))
+            ShardOwner owner = snapshot.findOwner(definition.tableId(), getShardIndex.applyAsInt(item))
                     .filter(member -> !member.getNodeId().equals(nodeId))
                     .<ShardOwner>map(member -> getConnection(snapshot, member))
                     .orElse(localOwner);
