@@ -7,8 +7,6 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.mergepool.node.admin.ShardVerifier;
 import io.mergepool.node.catalog.Catalog;
-import io.mergepool.node.catalog.CatalogBarrier;
-import io.mergepool.node.catalog.RenameFence;
 import io.mergepool.node.membership.Membership;
 import io.mergepool.node.routing.FencedOperations;
 import io.mergepool.node.routing.ShardOwner;

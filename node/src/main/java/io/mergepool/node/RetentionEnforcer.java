@@ -13,7 +13,6 @@ import io.mergepool.format.vector.Values;
 import io.mergepool.frontend.statement.ProducerPool;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogSnapshot;
-import io.mergepool.node.catalog.RunningOperations;
 import io.mergepool.node.routing.Peers;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.NodeStatus;

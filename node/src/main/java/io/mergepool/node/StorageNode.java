@@ -24,9 +24,6 @@ import io.mergepool.node.admin.AdminAuthorization;
 import io.mergepool.node.admin.AdminGrpcService;
 import io.mergepool.node.admin.TableMaintenance;
 import io.mergepool.node.catalog.Catalog;
-import io.mergepool.node.catalog.CatalogBarrier;
-import io.mergepool.node.catalog.RenameFence;
-import io.mergepool.node.catalog.RunningOperations;
 import io.mergepool.node.catalog.Tables;
 import io.mergepool.node.catalog.Tenants;
 import io.mergepool.node.membership.Membership;
@@ -49,6 +46,7 @@ import io.mergepool.node.rpc.PeerIdentity;
 import io.mergepool.node.rpc.RequestThreads;
 import io.mergepool.node.rpc.StoreFailureInterceptor;
 import io.mergepool.poolclient.PoolJobQueue;
+import io.mergepool.postgres.PostgresServer;
 import io.mergepool.protocol.GroupMember;
 import io.mergepool.protocol.JobServiceGrpc;
 import io.mergepool.protocol.LogRequest;
@@ -75,6 +73,7 @@ import java.net.ServerSocket;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -116,11 +115,14 @@ final class StorageNode implements Incarnation {
     private final Membership membership;
 private final CatalogReconciler catalogReconciler;
     private final FlightSqlService sql;
+    private final GroupWarehouse warehouse;
     private final PeerGrpcService peerService;
     private final QueryEngine queryEngine;
     private final QueryGrpcService queryService;
     private final LateRecordEraser lateRecordEraser;
     private final Server server;
+    private final PostgresServer postgres;
+    private final Optional<InetSocketAddress> postgresAddress;
     private final String address;
     private volatile boolean isStopping;
 
@@ -239,17 +241,10 @@ queryService = new QueryGrpcService(queryEngine);
         new RetentionEnforcer(catalog, peers, host, catalogLog, store.getHealth(), controlLoop, backgroundThreads)
                 .schedulePass();
         catalog.addChangeListener(snapshot -> cacheEraser.handleCatalogChange(snapshot.getMessage()));
+        warehouse = new GroupWarehouse(
+                catalog, tenants, tables, router, new BatchRouter(catalog, host, router, requestThreads));
         sql = new FlightSqlService(
-                new GroupWarehouse(
-                        catalog,
-                        tenants,
-                        tables,
-                        router,
-                        new BatchRouter(catalog, host, router, requestThreads)),
-                new GroupQueryRunner(queryEngine, catalog, tenantName -> { var _ = catalogLog.refreshTenant(tenantName); }),
-                statements,
-                settings.sqlLimits(),
-                memory);
+                warehouse, new GroupQueryRunner(queryEngine, catalog, tenantName -> { var _ = catalogLog.refreshTenant(tenantName); }), statements, settings.sqlLimits(), memory);
         AdminGrpcService admin = new AdminGrpcService(
                 tenants,
                 tables,
@@ -265,7 +260,15 @@ queryService = new QueryGrpcService(queryEngine);
         CallerLookup callers = token -> catalog.getSnapshot()
                 .findTenantName(token)
                 .or(() -> CallerLookup.fromSecrets(settings.secrets()).findCallerName(token));
-        server = new CallExecutors(tenantThreads, catalog::getSnapshot, catalog::getWaiterCount)
+        CallExecutors callExecutors = new CallExecutors(tenantThreads, catalog::getSnapshot, catalog::getWaiterCount);
+        postgresAddress =
+                settings.postgresPort().map(port -> settings.listener().getBindAddress(port, settings.tls()));
+        postgres = new PostgresServer(
+                networkThreads.createServerBootstrap(),
+                settings.tls(),
+                settings.listener().getMaxConnectionCount(),
+                new PostgresServer.Environment(sql.getServices(), callExecutors, callers));
+        server = callExecutors
                 .configureBuilder(GrpcServers.configureBuilder(
                         networkThreads.createServerBuilder(bindAddress), settings.listener(), settings.tls(), callers))
                 .intercept(new StoreFailureInterceptor(store.getHealth()))
@@ -285,6 +288,9 @@ queryService = new QueryGrpcService(queryEngine);
     public void start(boolean isDrained) throws IOException {
         CompletableFuture<Void> warmUp = CompletableFuture.runAsync(sql::warmUp, backgroundThreads);
         server.start();
+        if (postgresAddress.isPresent()) {
+            postgres.startListening(postgresAddress.get());
+        }
         rowClusterer.start();
         Futures.awaitResult(host.start(), STARTUP_TIMEOUT, "create the node lease in the object store");
         Futures.awaitResult(warmUp, STARTUP_TIMEOUT, "load the SQL planner");
@@ -306,6 +312,10 @@ catalogReconciler.startPasses(controlLoop, backgroundThreads);
     /** Returns the tenants whose statement records this process may store after their deletion. */
     Set<TenantIdentity> listPendingTenants() {
         return lateRecordEraser.listPendingTenants();
+    }
+
+    int getPostgresPort() {
+        return postgres.getPort();
     }
 
     String getAddress() {
@@ -346,8 +356,12 @@ catalogReconciler.startPasses(controlLoop, backgroundThreads);
             if (!queryEngine.hasRunningQueries()) {
                 queryService.endStreams();
             }
+            boolean isPostgresDrained = postgres.drainConnections();
             if (server.awaitTermination(SHUTDOWN_POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)) {
-                return true;
+                if (isPostgresDrained) {
+                    return true;
+                }
+                Thread.sleep(SHUTDOWN_POLL_INTERVAL);
             }
         } while (System.nanoTime() - deadlineNanos < 0);
         return false;
@@ -401,5 +415,9 @@ catalogReconciler.startPasses(controlLoop, backgroundThreads);
 
     private static ThreadFactory createThreadFactory(String name) {
         return Thread.ofPlatform().name(name + "-", 0).daemon().factory();
+    }
+
+    GroupWarehouse getWarehouse() {
+        return warehouse;
     }
 }

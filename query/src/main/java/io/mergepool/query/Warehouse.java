@@ -24,8 +24,13 @@ public interface Warehouse extends TableChanges {
         return List.of();
     }
 
-/** Reads the tenant's current catalog, and returns whether a table that this call has looked up has changed since. */
-default boolean refreshTables() {
-return false;
+/** Returns the version of the caller's catalog that lookups use now. Does not block. */
+default long getCatalogVersion() {
+return 0;
+}
+
+/** Makes lookups include every edit that was acknowledged before this call, and returns {@link #getCatalogVersion}. */
+default long readCatalogVersion() {
+return getCatalogVersion();
 }
 }

@@ -1,5 +1,7 @@
 package io.mergepool.node.catalog;
 
+import io.mergepool.shard.catalog.StreamCatalog;
+
 import com.google.common.hash.Hashing;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.EventLoop;

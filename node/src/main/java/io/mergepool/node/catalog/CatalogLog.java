@@ -1,5 +1,29 @@
 package io.mergepool.node.catalog;
 
+import io.mergepool.protocol.CommitOutcome;
+
+import io.mergepool.shard.ledger.CommitRecords;
+
+import io.mergepool.protocol.CommitRecord;
+
+import io.mergepool.protocol.CommitRequest;
+
+import io.mergepool.protocol.RequestId;
+
+import io.mergepool.protocol.CatalogEdit;
+
+import io.mergepool.protocol.CatalogTenant;
+
+import com.google.common.util.concurrent.Futures;
+
+import java.util.concurrent.CompletableFuture;
+
+import io.mergepool.shard.catalog.TenantCatalogs;
+
+import io.mergepool.frontend.statement.ProducerPool;
+
+import io.mergepool.shard.ShardHost;
+
 /** Reads and edits the tenant catalogs in the group's log, and keeps them in the {@link CatalogSnapshot}. Thread-safe. */
 public final class CatalogLog {
 private final Catalog catalog;

@@ -1,5 +1,17 @@
 package io.mergepool.node.catalog;
 
+import io.mergepool.shard.catalog.CatalogPreconditions;
+
+import io.mergepool.shard.catalog.TableColumns;
+
+import io.mergepool.shard.catalog.TenantSnapshot;
+
+import io.mergepool.shard.catalog.StreamCatalog;
+
+import io.mergepool.protocol.TenantCatalog;
+
+import io.mergepool.protocol.TenantTable;
+
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
@@ -14,7 +26,6 @@ import io.mergepool.format.key.KeyCodec;
 import io.mergepool.node.membership.BrokenLinks;
 import io.mergepool.protocol.CatalogTable;
 import io.mergepool.protocol.CatalogTenant;
-import io.mergepool.protocol.ColumnNameReservation;
 import io.mergepool.protocol.GroupCatalog;
 import io.mergepool.protocol.GroupMember;
 import io.mergepool.protocol.ShardId;
@@ -173,10 +184,25 @@ public Table getActiveTable(TableDefinition definition) {
 return findTable(definition.tableId()).orElseThrow(() -> CatalogPreconditions.createStaleError("Table " + definition.name() + " was dropped"));
 }
 
-/** Throws NOT_FOUND if the table is dropped, or if {@code versionGetter} gives a later version than that of {@code planned}. */
-public void checkUnchanged(TableDefinition planned, ToLongFunction<TenantTable> versionGetter) {
-if (versionGetter.applyAsLong(getActiveTable(planned).entry) > planned.version()) {
-throw CatalogPreconditions.createStaleError("Table %s was renamed or altered during the request".formatted(planned.name()));
+/** Throws STALE_CATALOG if a table that was planned at {@code tableVersion} has since been dropped, renamed or altered. */
+public void checkDefinition(long tableId, long tableVersion) {
+TenantTable table = findTable(tableId).orElseThrow(() -> CatalogPreconditions.createStaleError("The table with table_id=%d was dropped".formatted(tableId))).entry;
+if (table.getDefinitionVersion() > tableVersion) {
+throw CatalogPreconditions.createStaleError("Table %s was renamed or altered during the request".formatted(table.getName()));
+}
+}
+
+/** Throws STALE_CATALOG unless the table and the visible columns of {@code planned} still have their names. */
+public void checkNames(TableDefinition planned) {
+Table table = getActiveTable(planned);
+if (table.entry.getNamesVersion() <= planned.version()) {
+return;
+}
+if (!Identifiers.isSameName(table.definition.name(), planned.name())) {
+throw CatalogPreconditions.createStaleError("Table %s was renamed".formatted(planned.name()));
+}
+if (!ColumnNames.containsNames(table.definition.listColumnNames(), planned.listColumnNames())) {
+throw CatalogPreconditions.createStaleError("A column of table %s was dropped or renamed".formatted(planned.name()));
 }
 }
 

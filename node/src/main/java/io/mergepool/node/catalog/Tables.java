@@ -1,5 +1,7 @@
 package io.mergepool.node.catalog;
 
+import io.mergepool.common.GrpcErrors;
+
 import java.util.List;
 import java.util.Comparator;
 import io.mergepool.memory.MemoryManager;
@@ -53,20 +55,24 @@ CatalogEdit.Builder prepared = edit.toBuilder();
 if (edit.hasCreateTable()) {
 prepared.getCreateTableBuilder().setTableId(new SecureRandom().nextLong(1, Long.MAX_VALUE)).setMemberCount(catalog.getSnapshot().getMessage().getMembersCount());
 } else if (edit.hasAddColumn()) {
-// The lookup places the table, so that owners consume the edit's log entries.
-var _ = findTable(tenantName, edit.getTableName());
+// The lookup places the table, so that owners consume the edit's log entries. No table has the id 0.
+prepared.setTableId(findTable(tenantName, edit.getTableName()).map(TableDefinition::tableId).orElse(0L));
 }
 return prepared.build();
 }
 
-/** Returns once the placement follows the committed {@code edit}, and the nodes that can be reached have read it. */
+/** Returns once the placement follows the committed {@code edit}, and the nodes that can be reached have read it. Fails only with UNAVAILABLE. */
 public void completeEdit(String tenantName, CatalogEdit edit) {
+try {
 peers.publishStream(catalog.getSnapshot().getHomeStream(tenantName));
 if (edit.hasCreateTable()) {
 catalog.getSnapshot().findTable(tenantName, edit.getTableName()).ifPresent(this::awaitPlacement);
 } else if (edit.hasDropTable()) {
 reconciler.dropPlacements(tenantName);
 awaitDrops(tenantName);
+}
+} catch (RuntimeException error) {
+throw new MergepoolException(ErrorCode.UNAVAILABLE, "The change of table %s is committed, but its shards do not reflect it yet: %s".formatted(edit.getTableName(), GrpcErrors.toMergepoolException(error).getMessage()), error);
 }
 }
 

@@ -1,5 +1,11 @@
 package io.mergepool.node.migration;
 
+import io.mergepool.protocol.GroupCatalog;
+
+import io.mergepool.protocol.TenantTable;
+
+import java.util.List;
+
 import com.google.protobuf.UnknownFieldSet;
 
 /** The table definitions that the group's catalog object held before format version 4. */

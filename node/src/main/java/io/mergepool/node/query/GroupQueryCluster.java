@@ -189,7 +189,7 @@ CatalogTable placement = snapshot.findPlacement(definition.tableId()).orElseThro
 @Override
 public long checkNames(Collection<PlanNode.Scan> scans) {
 CatalogSnapshot snapshot = catalog.getSnapshot();
-scans.forEach(scan -> snapshot.checkUnchanged(scan.table(), TenantTable::getDefinitionVersion));
+scans.forEach(scan -> snapshot.checkDefinition(scan.table().tableId(), scan.table().version()));
 return scans.stream().mapToLong(scan -> scan.table().version()).max().orElse(0);
 }
 

@@ -1,7 +1,12 @@
 package io.mergepool.node.routing;
 
-import java.util.concurrent.ConcurrentHashMap;
-import io.mergepool.node.rpc.Futures;
+import io.mergepool.protocol.TenantCatalog;
+
+import io.mergepool.protocol.CatalogEdit;
+
+import com.google.common.util.concurrent.Futures;
+
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
@@ -9,20 +14,16 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.format.Column;
 import io.mergepool.format.TableSchema;
-import io.mergepool.format.batch.BatchCodec;
-import io.mergepool.format.batch.RowBatch;
 import io.mergepool.frontend.statement.ProducerPool;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogSnapshot;
-import io.mergepool.node.catalog.DefinitionRequest;
 import io.mergepool.node.catalog.GroupTenantAccess;
-import io.mergepool.node.catalog.RunningOperations;
 import io.mergepool.node.catalog.Tables;
 import io.mergepool.node.catalog.TenantCredential;
 import io.mergepool.node.catalog.Tenants;
 import io.mergepool.node.rpc.ShardErrors;
 import io.mergepool.protocol.CommitOutcome;
-import io.mergepool.protocol.CommitRecord;
+import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.IndexQuery;
 import io.mergepool.protocol.PartitionRange;
@@ -30,15 +31,17 @@ import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardOperation;
 import io.mergepool.protocol.ShardResult;
 import io.mergepool.protocol.TableAlteration;
+import io.mergepool.query.ChangeSet;
+import io.mergepool.query.Session;
 import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.StaleNameException;
 import io.mergepool.query.TableDefinition;
+import io.mergepool.query.TableRows;
 import io.mergepool.query.TenantAccess;
 import io.mergepool.query.Warehouse;
 import io.mergepool.shard.ledger.CommitRecords;
 import io.mergepool.shard.ledger.LedgerStates;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,9 +49,9 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -68,10 +71,7 @@ public final class GroupWarehouse implements Warehouse {
     
     private final ProducerPool producers;
     private final TenantCredential caller;
-    
-    
-/** The latest result of the caller's lookups of each table. */
-private final Map<Long, TableDefinition> plannedTablesById = new ConcurrentHashMap<>();
+    private volatile Consumer<CommitRequest> commitListener = _ -> {};
 
     /** Creates a warehouse without a caller, which only authenticates. */
     public GroupWarehouse(
@@ -101,8 +101,13 @@ private final Map<Long, TableDefinition> plannedTablesById = new ConcurrentHashM
         
         this.producers = shared.producers;
         this.caller = caller;
-        
-        
+        this.commitListener = shared.commitListener;
+    }
+
+    /** Passes the header of each record of later callers to {@code listener}, before the record is sent. */
+    @VisibleForTesting
+    public void setCommitListener(Consumer<CommitRequest> listener) {
+        commitListener = listener;
     }
 
     @Override
@@ -148,12 +153,24 @@ return change.get();
 
     @Override
     public Optional<TableDefinition> findTable(String tenantName, String tableName) {
-        Optional<TableDefinition> table = checkLookup(tables.findTable(tenantName, tableName));
-table.ifPresent(planned -> plannedTablesById.put(planned.tableId(), planned));
-return table;
-    }
+        return checkLookup(tables.findTable(tenantName, tableName));
+}
 
-    @Override
+@Override
+public long getCatalogVersion() {
+return getCatalogVersion(catalog.getSnapshot());
+}
+
+@Override
+public long readCatalogVersion() {
+return checkLookup(getCatalogVersion(tables.readTenant(caller.tenantName())));
+}
+
+private long getCatalogVersion(CatalogSnapshot snapshot) {
+return snapshot.findTenantCatalog(caller.tenantName()).map(TenantCatalog::getVersion).orElse(0L);
+}
+
+@Override
     public List<Column> listFormerColumns(TableDefinition table) {
         return catalog.getSnapshot().findTable(table.tableId()).stream()
                 .flatMap(current -> current.entry().getFormerColumnsList().stream())
@@ -167,53 +184,27 @@ return table;
     }
 
     @Override
-    public CompletableFuture<Void> write(TableDefinition table, RowBatch rows, @Nullable RequestId clientRequestId) {
-        return changeRows(table, clientRequestId, () -> {
-            SortedMap<Integer, byte[]> rowsByShard = encodeRows(table, rows);
-            if (clientRequestId != null) {
-                return batchRouter.writeBatch(table, rowsByShard, clientRequestId, true);
-            }
-            RequestId requestId = producers.acquireRequestId();
-            return batchRouter
-                    .writeBatch(table, rowsByShard, requestId, false)
-                    .whenComplete((_, _) -> producers.releaseRequestId(requestId));
-        });
-    }
-
-    private SortedMap<Integer, byte[]> encodeRows(TableDefinition table, RowBatch rows) {
-        return BatchCodec.encodeByShard(
-                rows, catalog.getSnapshot().getActiveTable(table).keyCodec(), table.shardCount());
+    public ChangeSet createBulkChangeSet(Session session, Runnable cancellationCheck) {
+        return batchRouter.createBulkChangeSet(session, cancellationCheck);
     }
 
     @Override
-    public CompletableFuture<CommitOutcome> commitRows(
-            TableDefinition table, RowBatch rows, RequestId requestId, CommitRecord header) {
-        return changeRows(
-                table,
-                null,
-                () -> batchRouter.commitRecord(
-                        table,
-                        completeHeader(requestId, header),
-                        BatchRouter.createTableWrite(
-                                table, rows.rowCount() == 0 ? Collections.emptySortedMap() : encodeRows(table, rows)),
-                        true));
-    }
+    public CompletableFuture<CommitOutcome> commitRecord(
+            List<TableRows> writes, @Nullable RequestId requestId, CommitRequest header) {
+        commitListener.accept(header);
+        catalog.checkLease();
+if (!header.hasCatalogEdit()) {
+return batchRouter.commitRecord(caller, writes, requestId, header);
+}
+CatalogEdit edit = tables.prepareEdit(caller.tenantName(), header.getCatalogEdit());
+CommitOutcome outcome = batchRouter.commitRecord(caller, writes, requestId, header.toBuilder().setCatalogEdit(edit).build()).join();
+if (outcome.hasRowCount()) {
+tables.completeEdit(caller.tenantName(), edit);
+}
+return CompletableFuture.completedFuture(outcome);
+}
 
-    @Override
-    public CompletableFuture<CommitOutcome> commitHeader(RequestId requestId, CommitRecord header) {
-        caller.checkToken(catalog.getSnapshot());
-        return batchRouter.commitHeader(completeHeader(requestId, header));
-    }
-
-    private CommitRecord completeHeader(RequestId requestId, CommitRecord header) {
-        return header.toBuilder()
-                .setTenantName(caller.tenantName())
-                .setTenantId(caller.tenantId())
-                .mergeRequest(CommitRecords.createIdentity(requestId).build())
-                .build();
-    }
-
-    @Override
+@Override
     public boolean mayHaveLegacyStatements() {
         return catalog.getSnapshot()
                 .findTenant(caller.tenantName())

@@ -98,9 +98,9 @@ public final class ShardRouter {
     CompletableFuture<NavigableMap<Integer, ShardResult>> collectResults(
             TableDefinition table, List<ShardOperation> operations, @Nullable RequestId requestId) {
         ShardOperations.Builder template =
-                ShardOperations.newBuilder().setTableId(table.tableId()).setTableName(table.name());
+                ShardOperations.newBuilder().setTableId(table.tableId());
         if (requestId != null) {
-            template.setRequestId(requestId).addAllColumnNames(table.listColumnNames());
+            template.setRequestId(requestId);
         }
         int maxBytes = operations.stream()
                 .mapToInt(ShardRouter::countMutationBytes)

@@ -88,6 +88,10 @@ public final class MergeJob {
     @Nullable
     Attempt runningAttempt;
 
+    /** Set once the install's manifest edit is queued. Makes the table use the outputs, once; for the serial executor. */
+    @Nullable
+    Runnable commitInstall;
+
     JobDescriptor descriptor = JobDescriptor.getDefaultInstance();
     long submissionNanos;
     int submissionNumber;
@@ -109,8 +113,12 @@ public final class MergeJob {
         this.inputs = plan.inputs();
     }
 
+    boolean isBulkSort() {
+        return trigger == MergePolicy.Trigger.BULK_COMMIT;
+    }
+
     boolean isDeltaMerge() {
-        return inputs.getFirst().getKind() == FileKind.DELTA;
+        return !isBulkSort() && inputs.getFirst().getKind() == FileKind.DELTA;
     }
 
     /** Returns whether this is a delta merge whose inputs no attempt has fixed yet. */

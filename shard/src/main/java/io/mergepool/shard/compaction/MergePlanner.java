@@ -123,7 +123,7 @@ public final class MergePlanner {
 
     private void planMerges(boolean includesRuns) {
         lastPlanningNanos = context.loop.getNanoTime();
-        if (!shard.isServing() || lastPlanningNanos - resumeNanos < 0) {
+        if (!shard.isServing() || (shard.getApplier().hasUnflushedEdits() && SafetyRule.NO_MERGE_BEFORE_TABLE_EDIT_IS_FLUSHED.isEnforced()) || lastPlanningNanos - resumeNanos < 0) {
             return;
         }
         if (shard.getManifest().getFlushedSequence() < deltaTargetSequence) {
@@ -162,7 +162,9 @@ public final class MergePlanner {
 
     private long countJobs(boolean isDeltaMerge) {
         return jobs.getJobs().stream()
-                .filter(job -> job.isDeltaMerge() == isDeltaMerge && job.state != JobStatus.State.QUARANTINED)
+                .filter(job -> !job.isBulkSort()
+                        && job.isDeltaMerge() == isDeltaMerge
+                        && job.state != JobStatus.State.QUARANTINED)
                 .count();
     }
 
@@ -181,7 +183,7 @@ public final class MergePlanner {
         List<FileMetadata> damagedInputs = job.inputs.stream()
                 .filter(input -> job.failureCause.contains(input.getName()))
                 .toList();
-        if (!damagedInputs.isEmpty() && damagedInputs.size() < job.inputs.size()) {
+        if (!job.isBulkSort() && !damagedInputs.isEmpty() && damagedInputs.size() < job.inputs.size()) {
             job.inputs = damagedInputs;
             job.checkpoint = Checkpoint.getDefaultInstance();
             job.specification = createPolicy().createSpecification(shard.getManifest(), job.trigger, damagedInputs);

@@ -140,6 +140,19 @@ public final class ShardJobs {
         queueJob(job);
     }
 
+    /** Adds the job that sorts the rows of the manifest's reservation. */
+    public void addBulkJob(List<FileMetadata> deltaFiles) {
+        addJob(new MergePolicy.Plan(MergePolicy.Trigger.BULK_COMMIT, deltaFiles));
+    }
+
+    public Optional<MergeJob> findBulkJob() {
+        return jobs.values().stream().filter(MergeJob::isBulkSort).findFirst();
+    }
+
+    public void removeBulkJob() {
+        findBulkJob().ifPresent(this::removeJob);
+    }
+
     private void queueJob(MergeJob job) {
         job.state = JobStatus.State.QUEUED;
         job.runningAttempt = null;
@@ -153,7 +166,7 @@ public final class ShardJobs {
      */
     private double computeUrgency(MergeJob job) {
         double deltaUrgency = backlog.getFraction();
-        if (job.isDeltaMerge()) {
+        if (job.isDeltaMerge() || job.isBulkSort()) {
             return deltaUrgency;
         }
         double runUrgency = context.hasElapsed(job.creationNanos, MAX_RUN_MERGE_WAIT)
@@ -411,6 +424,23 @@ public final class ShardJobs {
     /** Fences every job. An install whose manifest edit is already queued still completes. */
     public void removeAllJobs() {
         List.copyOf(jobs.values()).forEach(this::removeJob);
+    }
+
+    /**
+     * Fences the jobs whose install is not yet queued for the manifest. Returns the task that commits the other installs to the
+     * table, which must precede the table edit. It need not wait for their swaps, because an install changes no answer.
+     */
+    public Runnable fenceJobsForTableEdit() {
+        List<Runnable> commits = new ArrayList<>();
+        for (MergeJob job : List.copyOf(jobs.values())) {
+            if (job.commitInstall != null) {
+                commits.add(job.commitInstall);
+            } else if (SafetyRule.TABLE_EDIT_FENCES_JOBS.isEnforced()) {
+                removeJob(job);
+                shard.getCollector().requestSweep();
+            }
+        }
+        return SafetyRule.QUEUED_INSTALL_PRECEDES_TABLE_EDIT.isEnforced() ? () -> commits.forEach(Runnable::run) : () -> {};
     }
 
     String describeJob(MergeJob job) {

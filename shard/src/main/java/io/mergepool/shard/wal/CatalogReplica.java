@@ -66,12 +66,7 @@ final class CatalogReplica {
         });
     }
 
-    /** Starts an update if the replica lacks {@code version}. */
-    void handleLeaderVersion(long version) {
-        if (version > publishedVersion) {
-            startFetch();
-        }
-    }
+
 
     /** Thread-safe. See {@link io.mergepool.shard.catalog.TenantCatalogs#readCatalog}. */
     CompletableFuture<StreamCatalog> readCatalog() {

@@ -11,6 +11,7 @@ import io.mergepool.protocol.LogFetch;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.LogSection;
+import io.mergepool.protocol.PositionReport;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.HostContext;
 import java.util.ArrayList;
@@ -87,6 +88,15 @@ final class StreamFollower {
 
     Collection<ShardLog> getShards() {
         return shards;
+    }
+
+    PositionReport createPositionReport() {
+        return PositionReport.newBuilder()
+                .addAllPositions(shards.stream()
+                        .map(shard -> shard.createPosition(false))
+                        .toList())
+                .setCatalogVersion(catalog.getCatalog().getVersion())
+                .build();
     }
 
     long getByteOffset() {
@@ -170,10 +180,8 @@ final class StreamFollower {
         isFullFetchDue &= !isFull;
         hasDeferredFullFetch = isFullFetchDue;
         waitingShards.clear();
-        CompletableFuture<LogResponse> response =
-                connection.callLeader(LogRequest.newBuilder().setFetch(fetch));
-        CompletableFuture<LogResponse> call =
-                fetch.getIsForRead() ? response.thenCompose(catalog::awaitVersion) : response;
+        // A query may read any position that a shard has reached, and checks its plan against the replica.
+CompletableFuture<LogResponse> call = connection.callLeader(LogRequest.newBuilder().setFetch(fetch)).thenCompose(catalog::awaitVersion);
         if (call.isDone()) {
             finishFetch(shardFetches, call);
         } else {
@@ -211,7 +219,7 @@ final class StreamFollower {
         byteOffset += Math.max(0, response.getStoredBytes() - leaderStoredBytes);
         leaderStoredBytes = response.getStoredBytes();
         storeRefusal = response.getStoreRefusal();
-        catalog.handleLeaderVersion(response.getCatalogVersion());
+        
         ListMultimap<ShardId, LogSection> sections = Multimaps.index(response.getSectionsList(), LogSection::getShard);
         for (int index = 0; index < shardFetches.size(); index++) {
             ShardFetch fetch = shardFetches.get(index);

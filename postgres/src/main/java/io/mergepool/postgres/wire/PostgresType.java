@@ -1,0 +1,78 @@
+package io.mergepool.postgres.wire;
+
+import static io.mergepool.query.value.SqlErrors.createUnsupported;
+
+import com.google.common.collect.Maps;
+import io.mergepool.format.ColumnType;
+import java.util.List;
+import java.util.Map;
+
+/** The built-in types that parameters and results can have, with their entries in pg_type. */
+public enum PostgresType {
+    BOOL(16, 1, "boolean"),
+    INT8(20, 8, "bigint"),
+    INT2(21, 2, "smallint"),
+    INT4(23, 4, "integer"),
+    TEXT(25, -1, "text"),
+    NAME(19, 64, "name"),
+    OID(26, 4, "oid"),
+    JSON(114, -1, "json"),
+    FLOAT4(700, 4, "real"),
+    FLOAT8(701, 8, "double precision"),
+    UNKNOWN(705, -2, "unknown"),
+    BPCHAR(1042, -1, "character"),
+    VARCHAR(1043, -1, "character varying"),
+    DATE(1082, 4, "date"),
+    TIMESTAMP(1114, 8, "timestamp without time zone"),
+    TIMESTAMPTZ(1184, 8, "timestamp with time zone"),
+    NUMERIC(1700, -1, "numeric"),
+    UUID(2950, 16, "uuid");
+
+    private static final Map<Integer, PostgresType> TYPES_BY_OID =
+            Maps.uniqueIndex(List.of(values()), PostgresType::getOid);
+
+    private final int oid;
+    private final int sizeBytes;
+    private final String sqlName;
+
+    PostgresType(int oid, int sizeBytes, String sqlName) {
+        this.oid = oid;
+        this.sizeBytes = sizeBytes;
+        this.sqlName = sqlName;
+    }
+
+    /** Returns UNKNOWN for 0, which leaves a parameter's type to the server. */
+    public static PostgresType fromOid(int oid) {
+        PostgresType type = oid == 0 ? UNKNOWN : TYPES_BY_OID.get(oid);
+        if (type == null) {
+            throw createUnsupported("The type with OID " + oid);
+        }
+        return type;
+    }
+
+    public static PostgresType fromColumnType(ColumnType type) {
+        return switch (type.kind()) {
+            case BOOLEAN -> BOOL;
+            case INT -> INT4;
+            case BIGINT -> INT8;
+            case DOUBLE -> FLOAT8;
+            case DECIMAL -> NUMERIC;
+            case DATE -> DATE;
+            case TIMESTAMP -> TIMESTAMPTZ;
+            default -> TEXT;
+        };
+    }
+
+    public int getOid() {
+        return oid;
+    }
+
+    /** Returns a negative number for a type of variable size. */
+    public int getSizeBytes() {
+        return sizeBytes;
+    }
+
+    public String getSqlName() {
+        return sqlName;
+    }
+}
