@@ -5,20 +5,20 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.ErrorReason;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.vector.BytesVector;
+import io.mergepool.protocol.CatalogEdit;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRecord;
 import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.FailedAttempts;
-import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ScanRequest;
-import io.mergepool.protocol.TableAlteration;
 import io.mergepool.query.ChangeSet;
 import io.mergepool.query.RecordChangeSet;
 import io.mergepool.query.Session;
@@ -40,7 +40,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -49,7 +48,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -70,6 +68,7 @@ final class InMemoryWarehouse implements Warehouse {
     private final Map<List<String>, TableDefinition> tables = new HashMap<>();
     private final Map<Long, NavigableMap<byte[], Object[]>> rowsByTableId = new HashMap<>();
     private final Map<List<Object>, CommitOutcome> outcomesByIdentity = new HashMap<>();
+    private long lastTableId;
     final Set<RequestId> appliedRequestIds = new HashSet<>();
 
     @Override
@@ -95,11 +94,6 @@ final class InMemoryWarehouse implements Warehouse {
 
             @Override
             public void checkToken() {}
-
-            @Override
-            public long runStatement(LongSupplier statement) {
-                return statement.getAsLong();
-            }
         };
     }
 
@@ -110,31 +104,30 @@ final class InMemoryWarehouse implements Warehouse {
                 .findAny();
     }
 
-    @Override
-    public synchronized void createTable(
-            long definitionId,
-            String tenantName,
-            String tableName,
-            long tableId,
-            TableSchema schema,
-            OptionalInt shardCount,
-            int retentionDays) {
-        TableDefinition table = new TableDefinition(tenantName, tableName, tableId, schema, shardCount.orElse(1));
-        if (tables.putIfAbsent(createKey(tenantName, tableName), table) != null) {
-            throw new MergepoolException(ErrorCode.ALREADY_EXISTS, "Table " + tableName + " already exists");
+    /** Supports CREATE TABLE and DROP TABLE. */
+    private void applyEdit(String tenantName, CatalogEdit edit) {
+        List<String> key = createKey(tenantName, edit.getTableName());
+        TableDefinition table = tables.get(key);
+        CatalogEdit.CreateTable creation = edit.getCreateTable();
+        if (!edit.hasCreateTable() && !edit.hasDropTable()) {
+            throw new UnsupportedOperationException();
+        } else if (edit.hasCreateTable() && table == null) {
+            tables.put(
+                    key,
+                    new TableDefinition(
+                            tenantName,
+                            edit.getTableName(),
+                            ++lastTableId,
+                            TableSchema.fromMessage(creation.getSchema()),
+                            creation.hasShardCount() ? creation.getShardCount() : 1));
+            rowsByTableId.put(lastTableId, new TreeMap<>(Arrays::compareUnsigned));
+        } else if (edit.hasCreateTable() && !creation.getIgnoresExisting()) {
+            throw new MergepoolException(ErrorCode.ALREADY_EXISTS, "Table " + edit.getTableName() + " already exists");
+        } else if (edit.hasDropTable() && table != null) {
+            rowsByTableId.remove(tables.remove(key).tableId());
+        } else if (edit.hasDropTable() && !edit.getIgnoresMissingTable()) {
+            throw SqlErrors.createTableNotFound(edit.getTableName());
         }
-        rowsByTableId.put(table.tableId(), new TreeMap<>(Arrays::compareUnsigned));
-    }
-
-    @Override
-    public void alterTable(long definitionId, long tableId, String tableName, TableAlteration alteration) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public synchronized void dropTable(long definitionId, long tableId, String tableName) {
-        tables.values().removeIf(table -> table.tableId() == tableId);
-        rowsByTableId.remove(tableId);
     }
 
     @Override
@@ -156,7 +149,8 @@ final class InMemoryWarehouse implements Warehouse {
     private NavigableMap<byte[], Object[]> getRows(TableDefinition table) {
         if (!rowsByTableId.containsKey(table.tableId())) {
             staleTable = null;
-            throw SqlErrors.createTableNotFound(table.name());
+            throw new MergepoolException(
+                    ErrorCode.NOT_FOUND, ErrorReason.STALE_CATALOG, "Table " + table.name() + " does not exist");
         }
         return rowsByTableId.get(table.tableId());
     }
@@ -188,31 +182,6 @@ final class InMemoryWarehouse implements Warehouse {
                     }
                 },
                 Runnable::run);
-    }
-
-    /** No attempt is late here. */
-    @Override
-    public void fenceDefinition(long definitionId) {}
-
-    @Override
-    public void awaitRenamesFrom(String tenantName, String tableName) {}
-
-    @Override
-    public void awaitOutdatedChanges(long tableId) {}
-
-    @Override
-    public long readCatalogVersion(TableDefinition table) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public void setRetention(long definitionId, long tableId, String tableName, int dayCount, long catalogVersion) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<Void> dropPartitions(TableDefinition table, PartitionRange range, RequestId requestId) {
-        throw new UnsupportedOperationException();
     }
 
     @Override
@@ -331,6 +300,9 @@ final class InMemoryWarehouse implements Warehouse {
         if (earlier.hasRowCount()
                 || (!outcome.hasFailedAttempts() && failures.getFailureCount() > record.getCheckedFailureCount())) {
             return CompletableFuture.completedFuture(earlier);
+        }
+        if (header.hasCatalogEdit()) {
+            applyEdit(record.getTenantName(), header.getCatalogEdit());
         }
         if (outcome.hasFailedAttempts()) {
             outcome.setFailedAttempts(FailedAttempts.newBuilder()

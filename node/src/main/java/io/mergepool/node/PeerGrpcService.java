@@ -1,12 +1,11 @@
 package io.mergepool.node;
 
-import io.mergepool.protocol.CatalogReference;
-import io.mergepool.node.catalog.CatalogLog;
 import io.grpc.Context;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.mergepool.node.admin.ShardVerifier;
 import io.mergepool.node.catalog.Catalog;
+import io.mergepool.node.catalog.CatalogLog;
 import io.mergepool.node.membership.Membership;
 import io.mergepool.node.routing.FencedOperations;
 import io.mergepool.node.routing.ShardOwner;
@@ -15,10 +14,10 @@ import io.mergepool.node.rpc.MessageFragments;
 import io.mergepool.node.rpc.OperationStream;
 import io.mergepool.node.rpc.ResponseStream;
 import io.mergepool.node.rpc.ShardErrors;
+import io.mergepool.protocol.CatalogReference;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.JobControl;
 import io.mergepool.protocol.NodeStatus;
-import io.mergepool.protocol.OperationScope;
 import io.mergepool.protocol.PeerServiceGrpc;
 import io.mergepool.protocol.SenderLease;
 import io.mergepool.protocol.ShardBacklogSizes;
@@ -37,7 +36,6 @@ import java.util.concurrent.Executor;
 /** The calls from other nodes of the group. No method blocks: blocking work runs on the given executor. */
 final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
 
-    
     private final SenderFence senderFence;
     private final ShardOwner fencedOwner;
     private final ShardHost host;
@@ -56,7 +54,7 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
             CatalogLog catalogLog,
             Membership membership,
             Executor executor) {
-        
+
         this.senderFence = senderFence;
         this.fencedOwner = FencedOperations.fenceSenders(localOwner, senderFence);
         this.host = host;
@@ -90,12 +88,15 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
         openStreams.forEach(ResponseStream::endStream);
     }
 
-@Override
-public void refreshCatalog(CatalogReference reference, StreamObserver<Empty> observer) {
-Futures.respondLater(observer, () -> (reference.hasStreamIndex() ? catalogLog.refreshStream(reference.getStreamIndex()) : catalog.refreshSnapshot()).thenApply(_ -> Empty.getDefaultInstance()));
-}
-
-
+    @Override
+    public void refreshCatalog(CatalogReference reference, StreamObserver<Empty> observer) {
+        Futures.respondLater(
+                observer,
+                () -> (reference.hasStreamIndex()
+                                ? catalogLog.refreshStream(reference.getStreamIndex())
+                                : catalog.refreshSnapshot())
+                        .thenApply(_ -> Empty.getDefaultInstance()));
+    }
 
     @Override
     public void probe(Empty request, StreamObserver<Empty> observer) {

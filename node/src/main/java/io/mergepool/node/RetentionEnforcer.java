@@ -1,7 +1,5 @@
 package io.mergepool.node;
 
-import io.mergepool.protocol.CatalogEdit;
-import io.mergepool.node.catalog.CatalogLog;
 import io.mergepool.common.Backoff;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.EventLoop;
@@ -10,14 +8,14 @@ import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.key.PartitionRanges;
 import io.mergepool.format.vector.Values;
-import io.mergepool.frontend.statement.ProducerPool;
 import io.mergepool.node.catalog.Catalog;
+import io.mergepool.node.catalog.CatalogLog;
 import io.mergepool.node.catalog.CatalogSnapshot;
 import io.mergepool.node.routing.Peers;
 import io.mergepool.node.rpc.Futures;
+import io.mergepool.protocol.CatalogEdit;
 import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.PartitionRange;
-import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.query.value.Casts;
 import io.mergepool.shard.BucketLayout;
@@ -35,7 +33,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,7 +55,7 @@ final class RetentionEnforcer {
     private final RetentionClock clock;
     private final EventLoop loop;
     private final Executor background;
-    
+
     private final Map<ShardId, Check> lastChecks = new HashMap<>();
 
     RetentionEnforcer(
@@ -96,8 +93,7 @@ final class RetentionEnforcer {
     private void checkDueShards() {
         long nowMillis = readClock();
         List<CatalogSnapshot.Table> tables = catalog.getSnapshot().listTables().stream()
-                .filter(table ->
-                        table.entry().getRetentionDays() > 0 )
+                .filter(table -> table.entry().getRetentionDays() > 0)
                 .toList();
         Set<ShardId> ownedShards = tables.isEmpty() ? Set.of() : host.getOwnedShards();
         lastChecks.keySet().retainAll(ownedShards);
@@ -144,19 +140,24 @@ final class RetentionEnforcer {
                 catalog.getSnapshot().getMessage().getMembersCount(),
                 readClock());
         CatalogSnapshot snapshot = catalog.getSnapshot();
-snapshot
-                .findTable(shard.getTableId())
+        snapshot.findTable(shard.getTableId())
                 .filter(table -> table.entry().getRetentionDays() > 0)
                 .ifPresent(table -> {
                     PartitionRange range = selectExpired(table, computeCutoff(table, nowMillis));
                     if (PartitionScan.hasRow(host.acquireSnapshot(shard), range)) {
-                        catalogLog.commitEdit(snapshot.findTenant(table.definition().tenantName()).orElseThrow(), CatalogEdit.newBuilder().setTableId(shard.getTableId()).setIgnoresMissingTable(true)
-.setDropPartitions(CatalogEdit.DropPartitions.newBuilder().setPartitions(range).setRetentionVersion(table.entry().getRetentionVersion())));
+                        catalogLog.commitEdit(
+                                snapshot.findTenant(table.definition().tenantName())
+                                        .orElseThrow(),
+                                CatalogEdit.newBuilder()
+                                        .setTableId(shard.getTableId())
+                                        .setIgnoresMissingTable(true)
+                                        .setDropPartitions(CatalogEdit.DropPartitions.newBuilder()
+                                                .setPartitions(range)
+                                                .setRetentionVersion(
+                                                        table.entry().getRetentionVersion())));
                     }
                 });
     }
-
-
 
     /** Throws UNAVAILABLE unless {@code statuses} come from a majority of the members. */
     static long selectEarliestClock(Collection<NodeStatus> statuses, int memberCount, long ownMillis) {

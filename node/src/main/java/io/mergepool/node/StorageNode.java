@@ -1,8 +1,5 @@
 package io.mergepool.node;
 
-import io.mergepool.node.catalog.CatalogLog;
-import io.mergepool.node.catalog.CatalogReconciler;
-import io.mergepool.protocol.CatalogTenant;
 import io.grpc.ManagedChannel;
 import io.grpc.Server;
 import io.grpc.ServerInterceptor;
@@ -24,6 +21,8 @@ import io.mergepool.node.admin.AdminAuthorization;
 import io.mergepool.node.admin.AdminGrpcService;
 import io.mergepool.node.admin.TableMaintenance;
 import io.mergepool.node.catalog.Catalog;
+import io.mergepool.node.catalog.CatalogLog;
+import io.mergepool.node.catalog.CatalogReconciler;
 import io.mergepool.node.catalog.Tables;
 import io.mergepool.node.catalog.Tenants;
 import io.mergepool.node.membership.Membership;
@@ -47,6 +46,7 @@ import io.mergepool.node.rpc.RequestThreads;
 import io.mergepool.node.rpc.StoreFailureInterceptor;
 import io.mergepool.poolclient.PoolJobQueue;
 import io.mergepool.postgres.PostgresServer;
+import io.mergepool.protocol.CatalogTenant;
 import io.mergepool.protocol.GroupMember;
 import io.mergepool.protocol.JobServiceGrpc;
 import io.mergepool.protocol.LogRequest;
@@ -113,7 +113,7 @@ final class StorageNode implements Incarnation {
     private final DeploymentIdLoader deploymentIdLoader;
     private final Peers peers;
     private final Membership membership;
-private final CatalogReconciler catalogReconciler;
+    private final CatalogReconciler catalogReconciler;
     private final FlightSqlService sql;
     private final GroupWarehouse warehouse;
     private final PeerGrpcService peerService;
@@ -211,13 +211,13 @@ private final CatalogReconciler catalogReconciler;
                 .build();
 
         CatalogLog catalogLog = new CatalogLog(catalog, host);
-catalogReconciler = new CatalogReconciler(catalog, catalogLog, peers, host);
-membership = new Membership(self, catalog, peers, host);
-Tenants tenants = new Tenants(catalog, peers, catalogLog, catalogReconciler);
-Tables tables = new Tables(catalog, catalogLog, catalogReconciler, peers);
-tables.reserveSchemas(memory, host);
-LocalShardOwner localOwner = new LocalShardOwner(host, catalog, this::decodeMutation, memory, requestThreads);
-ShardRouter router = new ShardRouter(catalog, peers, host.getNodeId(), localOwner, requestThreads);
+        catalogReconciler = new CatalogReconciler(catalog, catalogLog, peers, host);
+        membership = new Membership(self, catalog, peers, host);
+        Tenants tenants = new Tenants(catalog, peers, catalogLog, catalogReconciler);
+        Tables tables = new Tables(catalog, catalogLog, catalogReconciler, peers);
+        tables.reserveSchemas(memory, host);
+        LocalShardOwner localOwner = new LocalShardOwner(host, catalog, this::decodeMutation, memory, requestThreads);
+        ShardRouter router = new ShardRouter(catalog, peers, host.getNodeId(), localOwner, requestThreads);
         queryEngine = new GroupQueryCluster(
                         address,
                         host,
@@ -231,8 +231,11 @@ ShardRouter router = new ShardRouter(catalog, peers, host.getNodeId(), localOwne
                                 Runtime.getRuntime().availableProcessors(),
                                 registry))
                 .getEngine();
-        catalog.addChangeListener(snapshot -> snapshot.getMessage().getTenantsList().stream().filter(CatalogTenant::getIsDeleting).forEach(tenant -> queryEngine.cancelQueriesOfDeletedTenant(tenant.getPolicy().getTenantName())));
-queryService = new QueryGrpcService(queryEngine);
+        catalog.addChangeListener(snapshot -> snapshot.getMessage().getTenantsList().stream()
+                .filter(CatalogTenant::getIsDeleting)
+                .forEach(tenant -> queryEngine.cancelQueriesOfDeletedTenant(
+                        tenant.getPolicy().getTenantName())));
+        queryService = new QueryGrpcService(queryEngine);
         StatementStore statements = new StatementStore(store, BucketLayout.getStatementPrefix(settings.groupName()));
         new StatementSweeper(statements, host, controlLoop, backgroundThreads).scheduleSweep();
         lateRecordEraser = new LateRecordEraser(() -> catalog.readSnapshot().getMessage(), statements, earlierTenants);
@@ -244,7 +247,13 @@ queryService = new QueryGrpcService(queryEngine);
         warehouse = new GroupWarehouse(
                 catalog, tenants, tables, router, new BatchRouter(catalog, host, router, requestThreads));
         sql = new FlightSqlService(
-                warehouse, new GroupQueryRunner(queryEngine, catalog, tenantName -> { var _ = catalogLog.refreshTenant(tenantName); }), statements, settings.sqlLimits(), memory);
+                warehouse,
+                new GroupQueryRunner(queryEngine, catalog, tenantName -> {
+                    var _ = catalogLog.refreshTenant(tenantName);
+                }),
+                statements,
+                settings.sqlLimits(),
+                memory);
         AdminGrpcService admin = new AdminGrpcService(
                 tenants,
                 tables,
@@ -296,7 +305,7 @@ queryService = new QueryGrpcService(queryEngine);
         Futures.awaitResult(warmUp, STARTUP_TIMEOUT, "load the SQL planner");
         catalog.enableLookups(host::isLeaseValid);
         membership.joinGroup(isDrained);
-catalogReconciler.startPasses(controlLoop, backgroundThreads);
+        catalogReconciler.startPasses(controlLoop, backgroundThreads);
         jobQueue.setDeploymentId(
                 Futures.awaitResult(deploymentIdLoader.loadId(), STARTUP_TIMEOUT, "read the deployment id"));
         // Joining may have replaced the group id.
@@ -391,8 +400,6 @@ catalogReconciler.startPasses(controlLoop, backgroundThreads);
         backgroundPool.close();
         workerThreads.shutdown();
     }
-
-
 
     private RowMutation decodeMutation(TableDefinition table, byte[] encodedMutation) {
         return sql.decodeMutation(table, encodedMutation);

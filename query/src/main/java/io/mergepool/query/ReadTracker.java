@@ -39,7 +39,9 @@ public final class ReadTracker {
             return;
         }
         TableRead.Builder read = TableRead.newBuilder()
-                .setTableId(table.tableId()).setTableVersion(table.version()).addAllShardIndexes(scan.selectShards(table.shardCount()));
+                .setTableId(table.tableId())
+                .setTableVersion(table.version())
+                .addAllShardIndexes(scan.selectShards(table.shardCount()));
         if (scan.request().getKeysCount() <= MAX_KEY_COUNT) {
             scan.request()
                     .getKeysList()

@@ -1,17 +1,13 @@
 package io.mergepool.query;
 
 import com.google.protobuf.ByteString;
-import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRequest;
-import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.RequestIdentity;
-import io.mergepool.protocol.TableAlteration;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -24,24 +20,6 @@ import org.jspecify.annotations.Nullable;
 public interface TableChanges {
     /** Returns the id of a table, even of one that is being dropped, from the current catalog. */
     OptionalLong readTableId(String tenantName, String tableName);
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
 
     /** Commits validated {@code rows} as a blind write. Completes when all are durable and visible. */
     default CompletableFuture<Void> write(TableDefinition table, RowBatch rows, @Nullable RequestId requestId) {

@@ -13,12 +13,13 @@ import java.util.stream.IntStream;
  *
  * @param version the catalog version of the table's last edit
  */
-public record TableDefinition(String tenantName, String name, long tableId, TableSchema schema, int shardCount, long version) {
+public record TableDefinition(
+        String tenantName, String name, long tableId, TableSchema schema, int shardCount, long version) {
 
-/** Creates the definition of a table that is in no catalog. */
-public TableDefinition(String tenantName, String name, long tableId, TableSchema schema, int shardCount) {
-this(tenantName, name, tableId, schema, shardCount, 0);
-}
+    /** Creates the definition of a table that is in no catalog. */
+    public TableDefinition(String tenantName, String name, long tableId, TableSchema schema, int shardCount) {
+        this(tenantName, name, tableId, schema, shardCount, 0);
+    }
     /** Returns this definition with as many columns as {@code storedSchema}, which is an earlier or later schema of the table. Further columns are hidden. */
     public TableDefinition matchColumns(TableSchema storedSchema) {
         if (storedSchema.columns().size() == schema.columns().size()) {
@@ -35,7 +36,8 @@ this(tenantName, name, tableId, schema, shardCount, 0);
                                     .setName(Column.createHiddenName(index))
                                     .build());
         }
-        return new TableDefinition(tenantName, name, tableId, TableSchema.fromMessage(matched.build()), shardCount, version);
+        return new TableDefinition(
+                tenantName, name, tableId, TableSchema.fromMessage(matched.build()), shardCount, version);
     }
 
     /** Returns the name of each column by index, also of the hidden ones. */
@@ -61,6 +63,7 @@ this(tenantName, name, tableId, schema, shardCount, 0);
             renamed.getColumnsBuilder(index)
                     .setName(index < columnNames.size() ? columnNames.get(index) : Column.createHiddenName(index));
         }
-        return new TableDefinition(tenantName, name, tableId, TableSchema.fromMessage(renamed.build()), shardCount, version);
+        return new TableDefinition(
+                tenantName, name, tableId, TableSchema.fromMessage(renamed.build()), shardCount, version);
     }
 }

@@ -1,7 +1,5 @@
 package io.mergepool.query;
 
-import java.util.function.LongSupplier;
-
 /** What the token of one call grants, until it is rotated or its tenant is deleted. Thread-safe. */
 public interface TenantAccess {
     String getTenantName();
@@ -14,6 +12,4 @@ public interface TenantAccess {
 
     /** Throws UNAUTHENTICATED if the token is revoked. Does not block. */
     void checkToken();
-
-
 }

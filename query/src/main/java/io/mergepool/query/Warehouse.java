@@ -24,13 +24,13 @@ public interface Warehouse extends TableChanges {
         return List.of();
     }
 
-/** Returns the version of the caller's catalog that lookups use now. Does not block. */
-default long getCatalogVersion() {
-return 0;
-}
+    /** Returns the version of the caller's catalog that lookups use now. Does not block. */
+    default long getCatalogVersion() {
+        return 0;
+    }
 
-/** Makes lookups include every edit that was acknowledged before this call, and returns {@link #getCatalogVersion}. */
-default long readCatalogVersion() {
-return getCatalogVersion();
-}
+    /** Makes lookups include every edit that was acknowledged before this call, and returns {@link #getCatalogVersion}. */
+    default long readCatalogVersion() {
+        return getCatalogVersion();
+    }
 }

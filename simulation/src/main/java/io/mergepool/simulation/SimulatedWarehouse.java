@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.key.KeyCodec;
@@ -17,7 +16,6 @@ import io.mergepool.protocol.MutationMessage;
 import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardId;
-import io.mergepool.protocol.TableAlteration;
 import io.mergepool.query.ChangeSet;
 import io.mergepool.query.Session;
 import io.mergepool.query.ShardOutcome;
@@ -36,7 +34,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -161,9 +158,7 @@ record SimulatedWarehouse(SimulatedCluster cluster, Coroutine coroutine, Supplie
         return OptionalLong.of(currentTable.get().tableId());
     }
 
-    @Override
-    public CompletableFuture<Void> dropPartitions(
-            TableDefinition table, PartitionRange range, @Nullable RequestId requestId) {
+    CompletableFuture<Void> dropPartitions(TableDefinition table, PartitionRange range, @Nullable RequestId requestId) {
         RequestId id = requireNonNull(requestId);
         return callOwners(table, listShardIndexes(table), (host, shard) -> host.dropPartitions(shard, range, id));
     }
@@ -232,53 +227,6 @@ record SimulatedWarehouse(SimulatedCluster cluster, Coroutine coroutine, Supplie
 
     @Override
     public TenantAccess authenticateTenant(String token) {
-        throw createUnsupportedError();
-    }
-
-    @Override
-    public void createTable(
-            long definitionId,
-            String tenantName,
-            String tableName,
-            long tableId,
-            TableSchema schema,
-            OptionalInt shardCount,
-            int retentionDays) {
-        throw createUnsupportedError();
-    }
-
-    @Override
-    public void alterTable(long definitionId, long tableId, String tableName, TableAlteration alteration) {
-        throw createUnsupportedError();
-    }
-
-    @Override
-    public void dropTable(long definitionId, long tableId, String tableName) {
-        throw createUnsupportedError();
-    }
-
-    @Override
-    public void fenceDefinition(long definitionId) {
-        throw createUnsupportedError();
-    }
-
-    @Override
-    public void awaitRenamesFrom(String tenantName, String tableName) {
-        throw createUnsupportedError();
-    }
-
-    @Override
-    public void awaitOutdatedChanges(long tableId) {
-        throw createUnsupportedError();
-    }
-
-    @Override
-    public long readCatalogVersion(TableDefinition table) {
-        throw createUnsupportedError();
-    }
-
-    @Override
-    public void setRetention(long definitionId, long tableId, String tableName, int dayCount, long catalogVersion) {
         throw createUnsupportedError();
     }
 

@@ -49,9 +49,6 @@ import java.util.stream.LongStream;
 final class StatementClient implements Client {
     private record Request(ToLongFunction<SimulatedWarehouse> attempt, long rowCount, long tableId) {}
 
-    /** The fingerprint_offset of the statement record of a partition drop, with which the ledgers store its request. */
-    private static final long RECORDED_FINGERPRINT_OFFSET = 1L << 47;
-
     private static final String TENANT_NAME = "tenant";
     /** Day 0 is past the retention period. */
     private static final int FIRST_RETAINED_ID = TestTable.IDS_PER_DAY;
@@ -218,11 +215,13 @@ final class StatementClient implements Client {
     }
 
     private void sendPartitionDrop(PartitionRange range, LongPredicate isDroppedId) {
-        sendStatement(
-                beginPartitionDrop(isDroppedId, RECORDED_FINGERPRINT_OFFSET),
-                (_, table) -> new PlannedUpdate.DropPartitions(table, range),
-                0,
-                this::confirmWrite);
+        RequestId requestId = beginPartitionDrop(isDroppedId, 0);
+        TableDefinition table = getTable();
+        ToLongFunction<SimulatedWarehouse> attempt = warehouse -> {
+            warehouse.dropPartitions(table, range, requestId).join();
+            return 0;
+        };
+        sendRequest(new Request(attempt, 0, table.tableId()), this::confirmWrite);
     }
 
     /** The reference expects the removal at once, because a delayed check may apply it before the INSERT returns. */

@@ -24,14 +24,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One attempt of an INSERT, UPDATE or DELETE: a query at one position and one commit record, which are repeated while the leader
- * reports a conflict. See docs/protocol.md.
+ * One attempt of a statement that changes rows or the catalog, in one commit record. An INSERT, UPDATE or DELETE is a query at one
+ * position, which is repeated while the leader reports a conflict. See docs/protocol.md.
  */
 public final class DmlExecution {
     private static final Logger LOGGER = LoggerFactory.getLogger(DmlExecution.class);
-
-    /** A plan is made again if one of its tables turns out to be dropped or altered, since the name may have a new table. */
-    private static final int MAX_PLAN_COUNT = 3;
 
     private final Session session;
     private final Stopwatch stopwatch = Stopwatch.createStarted();
@@ -41,7 +38,7 @@ public final class DmlExecution {
 
     /**
      * @param attempt null if the client sent no request id
-     * @param planner returns a {@link StatementPlan.RowChanges} for the current catalog and time
+     * @param planner returns the plan for the current catalog and time
      */
     public DmlExecution(Session session, String sql, @Nullable WriteAttempt attempt, Supplier<StatementPlan> planner) {
         this.session = session;
@@ -62,20 +59,32 @@ public final class DmlExecution {
     }
 
     private CommitOutcome commitAttempt(RunningStatement statement) {
-        for (int planCount = 1; ; planCount++) {
-            try {
-                return commitPlan(statement, (StatementPlan.RowChanges) planner.get());
-            } catch (RuntimeException cause) {
-                MergepoolException error = GrpcErrors.toMergepoolException(cause);
-                if (error.getCause() instanceof RecordChangeSet.CapacityExceededException) {
-                    return attempt == null
-                            ? CommitOutcome.getDefaultInstance()
-                            : attempt.commitUseOfStatementRecord().join();
-                }
-                if (error.getCode() != ErrorCode.NOT_FOUND || planCount == MAX_PLAN_COUNT) {
-                    return commitFailure(error);
-                }
+        try {
+            return Replanning.repeatWhileStale(session, () -> {
+                StatementPlan plan = planner.get();
+                return plan instanceof StatementPlan.RowChanges changes
+                        ? commitPlan(statement, changes)
+                        : commitEdit(statement, plan);
+            });
+        } catch (RuntimeException cause) {
+            MergepoolException error = GrpcErrors.toMergepoolException(cause);
+            if (error.getCause() instanceof RecordChangeSet.CapacityExceededException) {
+                return attempt == null
+                        ? CommitOutcome.getDefaultInstance()
+                        : attempt.commitUseOfStatementRecord().join();
             }
+            return commitFailure(error);
+        }
+    }
+
+    private CommitOutcome commitEdit(RunningStatement statement, StatementPlan plan) {
+        CommitRequest.Builder request = CommitRequest.newBuilder().setCatalogEdit(CatalogEdits.createEdit(plan));
+        request.getRecordBuilder()
+                .setTenantName(session.tenantName())
+                .getOutcomeBuilder()
+                .setRowCount(0);
+        try (ChangeSet changes = session.createChangeSet(statement::checkNotCancelled)) {
+            return commitChanges(statement, request.getCatalogEdit().getTableId(), changes, request.build());
         }
     }
 
@@ -119,13 +128,18 @@ public final class DmlExecution {
                                 reads.toReadSet(), stopwatch.elapsed().minus(startTime)))
                         .addAllWrites(reads.listSnapshotSequences());
             }
-            session.checkNotCancelled();
-            statement.startCommit();
-            return (attempt == null
-                            ? changes.commitChanges(null, request.build())
-                            : attempt.commitStatement(plan.table().tableId(), changes, request.build()))
-                    .join();
+            return commitChanges(statement, plan.table().tableId(), changes, request.build());
         }
+    }
+
+    private CommitOutcome commitChanges(
+            RunningStatement statement, long tableId, ChangeSet changes, CommitRequest request) {
+        session.checkNotCancelled();
+        statement.startCommit();
+        return (attempt == null
+                        ? changes.commitChanges(null, request)
+                        : attempt.commitStatement(tableId, changes, request))
+                .join();
     }
 
     /** The result is not awaited, because the priority expires anyway. */

@@ -1,11 +1,8 @@
 package io.mergepool.frontend.statement;
 
-import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.protocol.MutationMessage;
-import io.mergepool.protocol.PartitionRange;
 import io.mergepool.query.TableDefinition;
-import io.mergepool.sql.parse.StatementSyntax;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -37,5 +34,4 @@ public sealed interface PlannedUpdate {
             SourceTables sources,
             Consumer<Consumer<MutationMessage>> evaluator)
             implements PlannedUpdate {}
-
 }

@@ -31,14 +31,15 @@ record RecordApplier(
     long applyRecord(StatementRecord record) {
         return switch (record.getDecisionCase()) {
             case CHANGES -> changeRows(record);
-            case CREATE_TABLE, ALTERATION, DROPS_TABLE, RETENTION, DROPPED_PARTITIONS -> throw new MergepoolException(ErrorCode.INVALID_ARGUMENT,
-"An earlier release left this statement unfinished. Check table %s, and send the statement with a new request id if it is still needed".formatted(record.getTableName()));
-case COMPLETED_ROW_COUNT, FAILURE, ABORT, DECISION_NOT_SET ->
+            case CREATE_TABLE, ALTERATION, DROPS_TABLE, RETENTION, DROPPED_PARTITIONS ->
+                throw new MergepoolException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "An earlier release left this statement unfinished. Check table %s, and send the statement with a new request id if it is still needed"
+                                .formatted(record.getTableName()));
+            case COMPLETED_ROW_COUNT, FAILURE, ABORT, DECISION_NOT_SET ->
                 throw new IllegalStateException("The record has nothing to apply:  " + record.getDecisionCase());
         };
     }
-
-
 
     private long changeRows(StatementRecord record) {
         TableDefinition table = getTableWithRecordedNames(record);

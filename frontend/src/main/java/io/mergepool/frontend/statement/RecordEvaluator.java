@@ -1,19 +1,15 @@
 package io.mergepool.frontend.statement;
 
 import com.google.protobuf.ByteString;
-import io.mergepool.common.Identifiers;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.MutationMessage;
-import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.StatementRecord;
 import io.mergepool.query.Session;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.value.SqlErrors;
-import java.security.SecureRandom;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -25,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 /** Turns a planned statement into the record that an attempt proposes. Changes no table, except by {@link #tryInsertDirectly}. */
 record RecordEvaluator(
         Session session, StatementStore store, @Nullable RequestId requestId, StatementDecision decision) {
-    
 
     /**
      * @param prefersAtomic see {@link MutationStager#finishMutation}
@@ -45,11 +40,8 @@ record RecordEvaluator(
                 record.getChangesBuilder().addAllSourceVersions(versions);
                 yield record;
             }
-            
         };
     }
-
-
 
     /** A plan may come from an outdated catalog, and can be made again only until it is committed. */
     void confirmTable(TableDefinition table) {
@@ -155,8 +147,4 @@ record RecordEvaluator(
                     prefersAtomic));
         });
     }
-
-
-
-
 }

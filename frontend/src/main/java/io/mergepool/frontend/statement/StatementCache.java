@@ -7,8 +7,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.protobuf.UnsafeByteOperations;
-import io.mergepool.common.ErrorCode;
-import io.mergepool.common.MergepoolException;
 import io.mergepool.common.TenantSemaphore;
 import io.mergepool.format.Column;
 import io.mergepool.format.batch.BatchIterator;
@@ -93,7 +91,10 @@ public final class StatementCache {
                 sql,
                 () -> callWithTimeout(
                         session,
-                        () -> StatementPlanner.describeStatement(statement, new SessionCatalog(session), parameters)));
+                        () -> Replanning.planWithCurrentCatalog(
+                                session,
+                                () -> StatementPlanner.describeStatement(
+                                        statement, new SessionCatalog(session), parameters))));
     }
 
     private StatementPlan planStatement(
@@ -102,7 +103,10 @@ public final class StatementCache {
         return runPlanningStep(
                 session,
                 sql,
-                () -> StatementPlanner.planStatement(statement, new SessionCatalog(session), parameterRows, time));
+                () -> Replanning.planWithCurrentCatalog(
+                        session,
+                        () -> StatementPlanner.planStatement(
+                                statement, new SessionCatalog(session), parameterRows, time)));
     }
 
     private StatementPlan.Query planQuery(Session session, String sql, @Nullable Object[] parameters) {
@@ -162,19 +166,11 @@ public final class StatementCache {
         }
     }
 
-    /** Applies {@code action} to the plan, and once more to a new plan if a table turns out to have been dropped or altered. */
+    /** Applies {@code action} to the plan, and again to a new plan if a table turns out to have been dropped or altered. */
     public <T> T runQuery(
             Session session, String sql, @Nullable Object[] parameters, Function<StatementPlan.Query, T> action) {
-        Supplier<T> attempt =
-                () -> startStatement(session, sql, () -> action.apply(planQuery(session, sql, parameters)));
-        try {
-            return attempt.get();
-        } catch (RuntimeException error) {
-            if (!MergepoolException.hasCode(error, ErrorCode.NOT_FOUND)) {
-                throw error;
-            }
-            return attempt.get();
-        }
+        return Replanning.repeatWhileStale(
+                session, () -> startStatement(session, sql, () -> action.apply(planQuery(session, sql, parameters))));
     }
 
     /** Runs a query for each of {@code parameterRows} in turn, as its result is read. Each must have {@code columns}. */
@@ -217,20 +213,18 @@ public final class StatementCache {
         if (parameterRows.isEmpty()) {
             return 0;
         }
-        return caller.access()
-                .runStatement(() -> startStatement(
+        return startStatement(
+                session,
+                sql,
+                () -> runUpdate(
                         session,
+                        caller,
+                        services,
                         sql,
-                        () -> runUpdate(
-                                session,
-                                caller,
-                                services,
-                                sql,
-                                parameterRows,
-                                requestId == null
-                                        ? null
-                                        : Fingerprints.identifyStatement(
-                                                requestId, sql, parameterRows, uint64Indexes))));
+                        parameterRows,
+                        requestId == null
+                                ? null
+                                : Fingerprints.identifyStatement(requestId, sql, parameterRows, uint64Indexes)));
     }
 
     /** @param requestId has the statement's fingerprint */
@@ -249,7 +243,7 @@ public final class StatementCache {
                 caller.findAttemptNumber(),
                 caller::readCancellations,
                 planner.andThen(new UpdateEvaluator(session, sql)::toPlannedUpdate));
-        Optional<String> tableName = parseStatement(session, sql).findDmlTableName();
+        Optional<String> tableName = parseStatement(session, sql).findChangedTableName();
         OptionalLong rowCount = OptionalLong.empty();
         if (tableName.isPresent() && requestId != null && session.warehouse().mayHaveLegacyStatements()) {
             rowCount = recordExecution.get().resumeUpdate();

@@ -10,7 +10,6 @@ import io.mergepool.protocol.MutationMessage;
 import io.mergepool.query.Session;
 import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.value.Batches;
-import io.mergepool.sql.parse.StatementSyntax;
 import io.mergepool.sql.plan.StatementPlan;
 import java.util.Iterator;
 import java.util.List;
@@ -55,7 +54,7 @@ public record UpdateEvaluator(Session session, String sql) {
                         countStrictEvaluations(mutation),
                         SourceTables.fromPlan(mutation.rowPlan(), mutation.table()),
                         parts -> evaluateKeys(mutation, parts));
-            
+
             default -> throw createInvalidArgument("The statement returns rows; run it as a query, not as an update");
         };
     }

@@ -184,10 +184,6 @@ public final class UpdateExecution {
             rowCount = new RecordApplier(session, services, evaluationId, skippedRows).applyRecord(record);
         } catch (RuntimeException cause) {
             MergepoolException error = GrpcErrors.toMergepoolException(cause);
-            if (DefinitionApplier.isRefusal(record, error)) {
-                decision.releaseRecord();
-                return decision.abortStatement(error);
-            }
             // Another attempt may have applied some of the record before its table was renamed or a part was lost.
             MergepoolException failure = ShardOutcome.requireRepeat(error);
             long earlierRowCount = record.getChanges().getEarlierRowCount();

@@ -1,7 +1,5 @@
 package io.mergepool.node.catalog;
 
-import io.mergepool.shard.catalog.StreamCatalog;
-
 import com.google.common.hash.Hashing;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.EventLoop;
@@ -11,6 +9,7 @@ import io.mergepool.node.membership.Placement;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.GroupCatalog;
 import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.catalog.StreamCatalog;
 import io.mergepool.shard.wal.GroupLog;
 import io.mergepool.store.ObjectStore;
 import io.mergepool.store.ObjectStore.StoredObject;
@@ -85,11 +84,11 @@ public final class Catalog implements AutoCloseable {
     }
 
     /** Publishes a newer replica of a stream's tenant catalogs in the snapshot. */
-synchronized void setStreamCatalog(int streamIndex, StreamCatalog stream) {
-snapshot = snapshot.replaceStreamCatalog(streamIndex, stream);
-}
+    synchronized void setStreamCatalog(int streamIndex, StreamCatalog stream) {
+        snapshot = snapshot.replaceStreamCatalog(streamIndex, stream);
+    }
 
-/** Returns the cause while the store is full or denies this node access. */
+    /** Returns the cause while the store is full or denies this node access. */
     public Optional<String> findStoreRefusal() {
         return store.findRefusal();
     }
@@ -143,8 +142,6 @@ snapshot = snapshot.replaceStreamCatalog(streamIndex, stream);
         var _ = readSnapshot();
         isLeaseValid = leaseCheck;
     }
-
-
 
     /** Throws UNAVAILABLE if the store refuses to renew the lease. Waiting is useless then, because that takes an operator. */
     public void checkStoreAccess() {
@@ -418,7 +415,9 @@ snapshot = snapshot.replaceStreamCatalog(streamIndex, stream);
         if (stored.etag != null
                 && !stored.etag.equals(snapshot.getEtag())
                 && (isNewer || stored.message.equals(snapshot.getMessage()))) {
-            synchronized (this) { snapshot = snapshot.replaceGroupCatalog(stored.message, stored.etag); }
+            synchronized (this) {
+                snapshot = snapshot.replaceGroupCatalog(stored.message, stored.etag);
+            }
         }
         if (isNewer) {
             changeListeners.forEach(listener -> listener.accept(snapshot));

@@ -1,26 +1,8 @@
 package io.mergepool.node.catalog;
 
-import io.mergepool.shard.catalog.CatalogPreconditions;
-
-import io.mergepool.shard.catalog.TableColumns;
-
-import io.mergepool.shard.catalog.TenantSnapshot;
-
-import io.mergepool.shard.catalog.StreamCatalog;
-
-import io.mergepool.protocol.TenantCatalog;
-
-import io.mergepool.protocol.TenantTable;
-
-import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
-import io.mergepool.common.ErrorCode;
 import io.mergepool.common.Identifiers;
-import io.mergepool.common.MergepoolException;
-import io.mergepool.common.SafetyRule;
 import io.mergepool.common.Secrets;
-import io.mergepool.format.Column;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.node.membership.BrokenLinks;
@@ -29,17 +11,18 @@ import io.mergepool.protocol.CatalogTenant;
 import io.mergepool.protocol.GroupCatalog;
 import io.mergepool.protocol.GroupMember;
 import io.mergepool.protocol.ShardId;
-import io.mergepool.query.StaleNameException;
+import io.mergepool.protocol.TenantCatalog;
+import io.mergepool.protocol.TenantTable;
 import io.mergepool.query.TableDefinition;
-import io.mergepool.query.expression.Expressions;
-import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.value.ColumnNames;
-import java.util.BitSet;
+import io.mergepool.shard.catalog.CatalogPreconditions;
+import io.mergepool.shard.catalog.StreamCatalog;
+import io.mergepool.shard.catalog.TableColumns;
+import io.mergepool.shard.catalog.TenantSnapshot;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,14 +30,15 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogSnapshot {
     public record Table(TableDefinition definition, KeyCodec keyCodec, TenantTable entry) {
 
-public List<ShardId> listShards() {
+        public List<ShardId> listShards() {
             return listShardIds(definition.tableId(), definition.shardCount());
         }
     }
 
     private record TableName(String tenantName, String lowerCaseName) {}
 
-    public static final CatalogSnapshot EMPTY = new CatalogSnapshot(GroupCatalog.getDefaultInstance(), null, Map.of(), Map.of());
+    public static final CatalogSnapshot EMPTY =
+            new CatalogSnapshot(GroupCatalog.getDefaultInstance(), null, Map.of(), Map.of());
 
     private final GroupCatalog message;
     private final @Nullable String etag;
@@ -65,51 +49,65 @@ public List<ShardId> listShards() {
     private final Map<TableName, Table> tablesByName = new HashMap<>();
     private final Map<String, GroupMember> membersByName = new HashMap<>();
     private final Map<Long, CatalogTable> placementsByTableId = new HashMap<>();
-private final Map<Integer, StreamCatalog> streamsByIndex;
+    private final Map<Integer, StreamCatalog> streamsByIndex;
 
-/**
- * @param etag null if the group has no stored catalog yet
- * @param previousTables by id; those with an unchanged version are reused
- */
-private CatalogSnapshot(GroupCatalog message, @Nullable String etag, Map<Integer, StreamCatalog> streamsByIndex, Map<Long, Table> previousTables) {
-this.message = message;
-this.etag = etag;
-this.streamsByIndex = streamsByIndex;
-this.brokenLinks = new BrokenLinks(message);
-for (CatalogTenant tenant : message.getTenantsList()) {
-String tenantName = tenant.getPolicy().getTenantName();
-tenantsByName.put(tenantName, tenant);
-findTenantCatalog(tenantName).ifPresent(logged -> indexTenant(logged, previousTables));
-}
-message.getTablesList().forEach(placement -> placementsByTableId.put(placement.getTableId(), placement));
-message.getMembersList().forEach(member -> membersByName.put(member.getNodeName(), member));
-}
+    /**
+     * @param etag null if the group has no stored catalog yet
+     * @param previousTables by id; those with an unchanged version are reused
+     */
+    private CatalogSnapshot(
+            GroupCatalog message,
+            @Nullable String etag,
+            Map<Integer, StreamCatalog> streamsByIndex,
+            Map<Long, Table> previousTables) {
+        this.message = message;
+        this.etag = etag;
+        this.streamsByIndex = streamsByIndex;
+        this.brokenLinks = new BrokenLinks(message);
+        for (CatalogTenant tenant : message.getTenantsList()) {
+            String tenantName = tenant.getPolicy().getTenantName();
+            tenantsByName.put(tenantName, tenant);
+            findTenantCatalog(tenantName).ifPresent(logged -> indexTenant(logged, previousTables));
+        }
+        message.getTablesList().forEach(placement -> placementsByTableId.put(placement.getTableId(), placement));
+        message.getMembersList().forEach(member -> membersByName.put(member.getNodeName(), member));
+    }
 
-private void indexTenant(TenantCatalog tenant, Map<Long, Table> previousTables) {
-String tenantName = tenant.getTenantName();
-credentialsByTokenHash.put(tenant.getTokenHash(), new TenantCredential(tenantName, tenant.getTenantId(), tenant.getTokenHash()));
-for (TenantTable entry : tenant.getTablesList()) {
-Table table = previousTables.get(entry.getTableId());
-if (table == null || table.entry.getVersion() != entry.getVersion()) {
-TableSchema schema = TableColumns.getVisibleSchema(entry);
-table = new Table(new TableDefinition(tenantName, entry.getName(), entry.getTableId(), schema, entry.getShardCount(), entry.getVersion()), new KeyCodec(schema), entry);
-}
-tablesById.put(entry.getTableId(), table);
-tablesByName.put(createTableName(tenantName, entry.getName()), table);
-}
-}
+    private void indexTenant(TenantCatalog tenant, Map<Long, Table> previousTables) {
+        String tenantName = tenant.getTenantName();
+        credentialsByTokenHash.put(
+                tenant.getTokenHash(), new TenantCredential(tenantName, tenant.getTenantId(), tenant.getTokenHash()));
+        for (TenantTable entry : tenant.getTablesList()) {
+            Table table = previousTables.get(entry.getTableId());
+            if (table == null || table.entry.getVersion() != entry.getVersion()) {
+                TableSchema schema = TableColumns.getVisibleSchema(entry);
+                table = new Table(
+                        new TableDefinition(
+                                tenantName,
+                                entry.getName(),
+                                entry.getTableId(),
+                                schema,
+                                entry.getShardCount(),
+                                entry.getVersion()),
+                        new KeyCodec(schema),
+                        entry);
+            }
+            tablesById.put(entry.getTableId(), table);
+            tablesByName.put(createTableName(tenantName, entry.getName()), table);
+        }
+    }
 
-CatalogSnapshot replaceGroupCatalog(GroupCatalog newMessage, String newEtag) {
-return new CatalogSnapshot(newMessage, newEtag, streamsByIndex, tablesById);
-}
+    CatalogSnapshot replaceGroupCatalog(GroupCatalog newMessage, String newEtag) {
+        return new CatalogSnapshot(newMessage, newEtag, streamsByIndex, tablesById);
+    }
 
-CatalogSnapshot replaceStreamCatalog(int streamIndex, StreamCatalog stream) {
-Map<Integer, StreamCatalog> streams = new HashMap<>(streamsByIndex);
-streams.put(streamIndex, stream);
-return new CatalogSnapshot(message, etag, streams, tablesById);
-}
+    CatalogSnapshot replaceStreamCatalog(int streamIndex, StreamCatalog stream) {
+        Map<Integer, StreamCatalog> streams = new HashMap<>(streamsByIndex);
+        streams.put(streamIndex, stream);
+        return new CatalogSnapshot(message, etag, streams, tablesById);
+    }
 
-public static ShardId createShardId(long tableId, int shardIndex) {
+    public static ShardId createShardId(long tableId, int shardIndex) {
         return ShardId.newBuilder()
                 .setTableId(tableId)
                 .setShardIndex(shardIndex)
@@ -156,8 +154,6 @@ public static ShardId createShardId(long tableId, int shardIndex) {
         return Optional.ofNullable(tenantsByName.get(tenantName));
     }
 
-
-
     public Optional<String> findTenantName(@Nullable String token) {
         return Optional.ofNullable(token)
                 .map(Secrets::hashToken)
@@ -169,62 +165,73 @@ public static ShardId createShardId(long tableId, int shardIndex) {
         return Optional.ofNullable(credentialsByTokenHash.get(tokenHash));
     }
 
-    
     public Optional<Table> findTable(String tenantName, String tableName) {
         return Optional.ofNullable(tablesByName.get(createTableName(tenantName, tableName)));
     }
 
-    
     public Optional<Table> findTable(long tableId) {
         return Optional.ofNullable(tablesById.get(tableId));
     }
 
-/** Returns the current entry of {@code definition}, or throws NOT_FOUND if the table is dropped. */
-public Table getActiveTable(TableDefinition definition) {
-return findTable(definition.tableId()).orElseThrow(() -> CatalogPreconditions.createStaleError("Table " + definition.name() + " was dropped"));
-}
+    /** Returns the current entry of {@code definition}, or throws NOT_FOUND if the table is dropped. */
+    public Table getActiveTable(TableDefinition definition) {
+        return findTable(definition.tableId())
+                .orElseThrow(
+                        () -> CatalogPreconditions.createStaleError("Table " + definition.name() + " was dropped"));
+    }
 
-/** Throws STALE_CATALOG if a table that was planned at {@code tableVersion} has since been dropped, renamed or altered. */
-public void checkDefinition(long tableId, long tableVersion) {
-TenantTable table = findTable(tableId).orElseThrow(() -> CatalogPreconditions.createStaleError("The table with table_id=%d was dropped".formatted(tableId))).entry;
-if (table.getDefinitionVersion() > tableVersion) {
-throw CatalogPreconditions.createStaleError("Table %s was renamed or altered during the request".formatted(table.getName()));
-}
-}
+    /** Throws STALE_CATALOG if a table that was planned at {@code tableVersion} has since been dropped, renamed or altered. */
+    public void checkDefinition(long tableId, long tableVersion) {
+        TenantTable table = findTable(tableId)
+                .orElseThrow(() -> CatalogPreconditions.createStaleError(
+                        "The table with table_id=%d was dropped".formatted(tableId)))
+                .entry;
+        if (table.getDefinitionVersion() > tableVersion) {
+            throw CatalogPreconditions.createStaleError(
+                    "Table %s was renamed or altered during the request".formatted(table.getName()));
+        }
+    }
 
-/** Throws STALE_CATALOG unless the table and the visible columns of {@code planned} still have their names. */
-public void checkNames(TableDefinition planned) {
-Table table = getActiveTable(planned);
-if (table.entry.getNamesVersion() <= planned.version()) {
-return;
-}
-if (!Identifiers.isSameName(table.definition.name(), planned.name())) {
-throw CatalogPreconditions.createStaleError("Table %s was renamed".formatted(planned.name()));
-}
-if (!ColumnNames.containsNames(table.definition.listColumnNames(), planned.listColumnNames())) {
-throw CatalogPreconditions.createStaleError("A column of table %s was dropped or renamed".formatted(planned.name()));
-}
-}
+    /** Throws STALE_CATALOG unless the table and the visible columns of {@code planned} still have their names. */
+    public void checkNames(TableDefinition planned) {
+        Table table = getActiveTable(planned);
+        if (table.entry.getNamesVersion() <= planned.version()) {
+            return;
+        }
+        if (!Identifiers.isSameName(table.definition.name(), planned.name())) {
+            throw CatalogPreconditions.createStaleError("Table %s was renamed".formatted(planned.name()));
+        }
+        if (!ColumnNames.containsNames(table.definition.listColumnNames(), planned.listColumnNames())) {
+            throw CatalogPreconditions.createStaleError(
+                    "A column of table %s was dropped or renamed".formatted(planned.name()));
+        }
+    }
 
-/** Returns nothing for a tenant that is being deleted, or that this node's replica of its home stream lacks. */
-public Optional<TenantCatalog> findTenantCatalog(String tenantName) {
-return findTenant(tenantName).filter(tenant -> !tenant.getIsDeleting())
-.flatMap(tenant -> streamsByIndex.getOrDefault(tenant.getHomeStreamIndex(), StreamCatalog.EMPTY).findTenant(tenantName, tenant.getTenantId()))
-.map(TenantSnapshot::getMessage);
-}
+    /** Returns nothing for a tenant that is being deleted, or that this node's replica of its home stream lacks. */
+    public Optional<TenantCatalog> findTenantCatalog(String tenantName) {
+        return findTenant(tenantName)
+                .filter(tenant -> !tenant.getIsDeleting())
+                .flatMap(tenant -> streamsByIndex
+                        .getOrDefault(tenant.getHomeStreamIndex(), StreamCatalog.EMPTY)
+                        .findTenant(tenantName, tenant.getTenantId()))
+                .map(TenantSnapshot::getMessage);
+    }
 
-public List<Integer> listHomeStreams() {
-return message.getTenantsList().stream().map(CatalogTenant::getHomeStreamIndex).distinct().toList();
-}
+    public List<Integer> listHomeStreams() {
+        return message.getTenantsList().stream()
+                .map(CatalogTenant::getHomeStreamIndex)
+                .distinct()
+                .toList();
+    }
 
-public Optional<CatalogTable> findPlacement(long tableId) {
-return Optional.ofNullable(placementsByTableId.get(tableId));
-}
+    public Optional<CatalogTable> findPlacement(long tableId) {
+        return Optional.ofNullable(placementsByTableId.get(tableId));
+    }
 
-/** Returns the member to which the placement assigns a shard. */
-public Optional<GroupMember> findOwner(long tableId, int shardIndex) {
-return findPlacement(tableId).flatMap(placement -> findMember(placement.getNodeNames(shardIndex)));
-}
+    /** Returns the member to which the placement assigns a shard. */
+    public Optional<GroupMember> findOwner(long tableId, int shardIndex) {
+        return findPlacement(tableId).flatMap(placement -> findMember(placement.getNodeNames(shardIndex)));
+    }
 
     public List<Table> listTables() {
         return List.copyOf(tablesById.values());

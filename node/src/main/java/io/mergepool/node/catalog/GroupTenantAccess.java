@@ -2,12 +2,9 @@ package io.mergepool.node.catalog;
 
 import io.mergepool.query.TenantAccess;
 import io.mergepool.query.Warehouse;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 
 /** One call's credential, checked against this node's copy of the catalog. */
-public record GroupTenantAccess(
-        TenantCredential credential, Warehouse warehouse, Catalog catalog)
+public record GroupTenantAccess(TenantCredential credential, Warehouse warehouse, Catalog catalog)
         implements TenantAccess {
     @Override
     public String getTenantName() {
@@ -28,6 +25,4 @@ public record GroupTenantAccess(
     public void checkToken() {
         credential.checkToken(catalog.getSnapshot());
     }
-
-
 }

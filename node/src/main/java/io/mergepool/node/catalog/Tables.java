@@ -1,128 +1,155 @@
 package io.mergepool.node.catalog;
 
-import io.mergepool.common.GrpcErrors;
-
-import java.util.List;
-import java.util.Comparator;
-import io.mergepool.memory.MemoryManager;
-import io.mergepool.protocol.CatalogTable;
-import io.mergepool.memory.MemoryUse;
-import io.mergepool.node.rpc.Futures;
-import java.util.function.Consumer;
-import io.mergepool.protocol.CatalogEdit;
-import io.mergepool.shard.ShardHost;
-import java.time.Duration;
-import java.security.SecureRandom;
-import io.mergepool.common.ErrorCode;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.mergepool.node.routing.Peers;
-import java.util.Optional;
-import io.mergepool.query.TableDefinition;
-import io.mergepool.memory.MemoryReservation;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.memory.MemoryManager;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
+import io.mergepool.node.routing.Peers;
+import io.mergepool.node.rpc.Futures;
+import io.mergepool.protocol.CatalogEdit;
+import io.mergepool.protocol.CatalogTable;
+import io.mergepool.query.TableDefinition;
 import io.mergepool.query.value.SqlErrors;
+import io.mergepool.shard.ShardHost;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
 /** Finds and edits a group's tables. Methods may block. */
 public final class Tables {
-/** A column in the catalog, in the manifests and in the decoded schema. */
-private static final long COLUMN_BYTES = 512;
+    /** A column in the catalog, in the manifests and in the decoded schema. */
+    private static final long COLUMN_BYTES = 512;
 
-private static final Duration DROP_POLL_INTERVAL = Duration.ofMillis(20);
+    private static final Duration DROP_POLL_INTERVAL = Duration.ofMillis(20);
 
-private final Catalog catalog;
-private final CatalogLog log;
-private final CatalogReconciler reconciler;
-private final Peers peers;
+    private final Catalog catalog;
+    private final CatalogLog log;
+    private final CatalogReconciler reconciler;
+    private final Peers peers;
 
-public Tables(Catalog catalog, CatalogLog log, CatalogReconciler reconciler, Peers peers) {
-this.catalog = catalog;
-this.log = log;
-this.reconciler = reconciler;
-this.peers = peers;
-}
+    public Tables(Catalog catalog, CatalogLog log, CatalogReconciler reconciler, Peers peers) {
+        this.catalog = catalog;
+        this.log = log;
+        this.reconciler = reconciler;
+        this.peers = peers;
+    }
 
-/** Keeps the heap size of the tables' schemas reserved. */
-public void reserveSchemas(MemoryManager memory, ShardHost host) {
-MemoryReservation reservation = memory.createReservation(MemoryManager.NO_TENANT, MemoryUse.METADATA);
-Consumer<CatalogSnapshot> resize = snapshot -> reservation.setBytes(COLUMN_BYTES * snapshot.listTables().stream().mapToLong(table -> table.entry().getSchema().getColumnsCount()).sum());
-catalog.addChangeListener(resize);
-host.getCatalogs().addChangeListener(_ -> resize.accept(catalog.getSnapshot()));
-var _ = host.getTermination().thenRun(reservation::close);
-}
+    /** Keeps the heap size of the tables' schemas reserved. */
+    public void reserveSchemas(MemoryManager memory, ShardHost host) {
+        MemoryReservation reservation = memory.createReservation(MemoryManager.NO_TENANT, MemoryUse.METADATA);
+        Consumer<CatalogSnapshot> resize = snapshot -> reservation.setBytes(COLUMN_BYTES
+                * snapshot.listTables().stream()
+                        .mapToLong(table -> table.entry().getSchema().getColumnsCount())
+                        .sum());
+        catalog.addChangeListener(resize);
+        host.getCatalogs().addChangeListener(_ -> resize.accept(catalog.getSnapshot()));
+        var _ = host.getTermination().thenRun(reservation::close);
+    }
 
-/** Returns {@code edit} with the values that its sender chooses. */
-public CatalogEdit prepareEdit(String tenantName, CatalogEdit edit) {
-CatalogEdit.Builder prepared = edit.toBuilder();
-if (edit.hasCreateTable()) {
-prepared.getCreateTableBuilder().setTableId(new SecureRandom().nextLong(1, Long.MAX_VALUE)).setMemberCount(catalog.getSnapshot().getMessage().getMembersCount());
-} else if (edit.hasAddColumn()) {
-// The lookup places the table, so that owners consume the edit's log entries. No table has the id 0.
-prepared.setTableId(findTable(tenantName, edit.getTableName()).map(TableDefinition::tableId).orElse(0L));
-}
-return prepared.build();
-}
+    /** Returns {@code edit} with the values that its sender chooses. */
+    public CatalogEdit prepareEdit(String tenantName, CatalogEdit edit) {
+        CatalogEdit.Builder prepared = edit.toBuilder();
+        if (edit.hasCreateTable()) {
+            prepared.getCreateTableBuilder()
+                    .setTableId(new SecureRandom().nextLong(1, Long.MAX_VALUE))
+                    .setMemberCount(catalog.getSnapshot().getMessage().getMembersCount());
+        } else if (edit.hasAddColumn()) {
+            // The lookup places the table, so that owners consume the edit's log entries. No table has the id 0.
+            prepared.setTableId(findTable(tenantName, edit.getTableName())
+                    .map(TableDefinition::tableId)
+                    .orElse(0L));
+        }
+        return prepared.build();
+    }
 
-/** Returns once the placement follows the committed {@code edit}, and the nodes that can be reached have read it. Fails only with UNAVAILABLE. */
-public void completeEdit(String tenantName, CatalogEdit edit) {
-try {
-peers.publishStream(catalog.getSnapshot().getHomeStream(tenantName));
-if (edit.hasCreateTable()) {
-catalog.getSnapshot().findTable(tenantName, edit.getTableName()).ifPresent(this::awaitPlacement);
-} else if (edit.hasDropTable()) {
-reconciler.dropPlacements(tenantName);
-awaitDrops(tenantName);
-}
-} catch (RuntimeException error) {
-throw new MergepoolException(ErrorCode.UNAVAILABLE, "The change of table %s is committed, but its shards do not reflect it yet: %s".formatted(edit.getTableName(), GrpcErrors.toMergepoolException(error).getMessage()), error);
-}
-}
+    /** Returns once the placement follows the committed {@code edit}, and the nodes that can be reached have read it. Fails only with UNAVAILABLE. */
+    public void completeEdit(String tenantName, CatalogEdit edit) {
+        try {
+            peers.publishStream(catalog.getSnapshot().getHomeStream(tenantName));
+            if (edit.hasCreateTable()) {
+                catalog.getSnapshot().findTable(tenantName, edit.getTableName()).ifPresent(this::awaitPlacement);
+            } else if (edit.hasDropTable()) {
+                reconciler.dropPlacements(tenantName);
+                awaitDrops(tenantName);
+            }
+        } catch (RuntimeException error) {
+            throw new MergepoolException(
+                    ErrorCode.UNAVAILABLE,
+                    "The change of table %s is committed, but its shards do not reflect it yet: %s"
+                            .formatted(
+                                    edit.getTableName(),
+                                    GrpcErrors.toMergepoolException(error).getMessage()),
+                    error);
+        }
+    }
 
-/** Blocks until the owners have marked dropped every manifest of the tenant's tables that are being dropped. */
-public void awaitDrops(String tenantName) {
-long deadlineNanos = System.nanoTime() + Futures.REQUEST_TIMEOUT.toNanos();
-for (CatalogTable placement : catalog.getSnapshot().getMessage().getTablesList()) {
-while (placement.getIsDropping() && placement.getTenantName().equals(tenantName) && catalog.getSnapshot().findPlacement(placement.getTableId()).isPresent()) {
-if (System.nanoTime() - deadlineNanos > 0) {
-throw new MergepoolException(ErrorCode.UNAVAILABLE, "The table with table_id=%d is still being dropped after %d s; repeat the statement".formatted(placement.getTableId(), Futures.REQUEST_TIMEOUT.toSeconds()));
-}
-Uninterruptibles.sleepUninterruptibly(DROP_POLL_INTERVAL);
-}
-}
-}
+    /** Blocks until the owners have marked dropped every manifest of the tenant's tables that are being dropped. */
+    public void awaitDrops(String tenantName) {
+        long deadlineNanos = System.nanoTime() + Futures.REQUEST_TIMEOUT.toNanos();
+        for (CatalogTable placement : catalog.getSnapshot().getMessage().getTablesList()) {
+            while (placement.getIsDropping()
+                    && placement.getTenantName().equals(tenantName)
+                    && catalog.getSnapshot()
+                            .findPlacement(placement.getTableId())
+                            .isPresent()) {
+                if (System.nanoTime() - deadlineNanos > 0) {
+                    throw new MergepoolException(
+                            ErrorCode.UNAVAILABLE,
+                            "The table with table_id=%d is still being dropped after %d s; repeat the statement"
+                                    .formatted(placement.getTableId(), Futures.REQUEST_TIMEOUT.toSeconds()));
+                }
+                Uninterruptibles.sleepUninterruptibly(DROP_POLL_INTERVAL);
+            }
+        }
+    }
 
-/** Looks the name up in this node's replica and, if it is absent there, in the current catalog. */
-public Optional<TableDefinition> findTable(String tenantName, String tableName) {
-catalog.checkLease();
-Optional<CatalogSnapshot.Table> table = catalog.getSnapshot().findTable(tenantName, tableName).or(() -> readTenant(tenantName).findTable(tenantName, tableName));
-table.ifPresent(this::awaitPlacement);
-return table.map(CatalogSnapshot.Table::definition);
-}
+    /** Looks the name up in this node's replica and, if it is absent there, in the current catalog. */
+    public Optional<TableDefinition> findTable(String tenantName, String tableName) {
+        catalog.checkLease();
+        Optional<CatalogSnapshot.Table> table = catalog.getSnapshot()
+                .findTable(tenantName, tableName)
+                .or(() -> readTenant(tenantName).findTable(tenantName, tableName));
+        table.ifPresent(this::awaitPlacement);
+        return table.map(CatalogSnapshot.Table::definition);
+    }
 
-private void awaitPlacement(CatalogSnapshot.Table table) {
-if (!isPlaced(catalog.getSnapshot(), table)) {
-reconciler.placeTable(table.definition().tenantName(), table.entry());
-}
-}
+    private void awaitPlacement(CatalogSnapshot.Table table) {
+        if (!isPlaced(catalog.getSnapshot(), table)) {
+            reconciler.placeTable(table.definition().tenantName(), table.entry());
+        }
+    }
 
-private static boolean isPlaced(CatalogSnapshot snapshot, CatalogSnapshot.Table table) {
-return snapshot.findPlacement(table.definition().tableId()).isPresent();
-}
+    private static boolean isPlaced(CatalogSnapshot snapshot, CatalogSnapshot.Table table) {
+        return snapshot.findPlacement(table.definition().tableId()).isPresent();
+    }
 
-/** Returns whether {@link #findTable} would return without blocking. */
-public static boolean isTableCached(CatalogSnapshot snapshot, String tenantName, String tableName) {
-return snapshot.findTable(tenantName, tableName).filter(table -> isPlaced(snapshot, table)).isPresent();
-}
+    /** Returns whether {@link #findTable} would return without blocking. */
+    public static boolean isTableCached(CatalogSnapshot snapshot, String tenantName, String tableName) {
+        return snapshot.findTable(tenantName, tableName)
+                .filter(table -> isPlaced(snapshot, table))
+                .isPresent();
+    }
 
-public TableDefinition getTable(String tenantName, String tableName) {
-return findTable(tenantName, tableName).orElseThrow(() -> SqlErrors.createTableNotFound(tableName));
-}
+    public TableDefinition getTable(String tenantName, String tableName) {
+        return findTable(tenantName, tableName).orElseThrow(() -> SqlErrors.createTableNotFound(tableName));
+    }
 
-/** Returns a snapshot with the tenant's current catalog. */
-public CatalogSnapshot readTenant(String tenantName) {
-return log.readTenant(tenantName);
-}
+    /** Returns a snapshot with the tenant's current catalog. */
+    public CatalogSnapshot readTenant(String tenantName) {
+        return log.readTenant(tenantName);
+    }
 
-public List<TableDefinition> listTables(String tenantName) {
-return readTenant(tenantName).listTables().stream().map(CatalogSnapshot.Table::definition)
-.filter(table -> table.tenantName().equals(tenantName)).sorted(Comparator.comparing(TableDefinition::name)).toList();
-}
+    public List<TableDefinition> listTables(String tenantName) {
+        return readTenant(tenantName).listTables().stream()
+                .map(CatalogSnapshot.Table::definition)
+                .filter(table -> table.tenantName().equals(tenantName))
+                .sorted(Comparator.comparing(TableDefinition::name))
+                .toList();
+    }
 }

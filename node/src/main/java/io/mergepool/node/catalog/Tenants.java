@@ -1,9 +1,5 @@
 package io.mergepool.node.catalog;
 
-import io.mergepool.protocol.CatalogEdit;
-import java.util.concurrent.CompletableFuture;
-import io.mergepool.protocol.TenantCatalog;
-import io.mergepool.node.rpc.Futures;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
@@ -12,8 +8,11 @@ import io.mergepool.common.Names;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.common.Secrets;
 import io.mergepool.node.routing.Peers;
+import io.mergepool.node.rpc.Futures;
+import io.mergepool.protocol.CatalogEdit;
 import io.mergepool.protocol.CatalogTenant;
 import io.mergepool.protocol.GroupCatalog;
+import io.mergepool.protocol.TenantCatalog;
 import io.mergepool.protocol.TenantDeletion;
 import io.mergepool.protocol.TenantList;
 import io.mergepool.protocol.TenantPolicy;
@@ -22,6 +21,7 @@ import io.mergepool.protocol.TenantUpdate;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -35,38 +35,48 @@ public final class Tenants {
     private final Catalog catalog;
     private final Peers peers;
     private final CatalogLog log;
-private final CatalogReconciler reconciler;
+    private final CatalogReconciler reconciler;
 
     public Tenants(Catalog catalog, Peers peers, CatalogLog log, CatalogReconciler reconciler) {
         this.catalog = catalog;
         this.peers = peers;
         this.log = log;
-this.reconciler = reconciler;
+        this.reconciler = reconciler;
     }
 
     public TenantCredential authenticateTenant(String token) {
         ByteString tokenHash = Secrets.hashToken(token);
         catalog.checkLease();
-return catalog.getSnapshot().findCredential(tokenHash).or(() -> readCredential(tokenHash))
+        return catalog.getSnapshot()
+                .findCredential(tokenHash)
+                .or(() -> readCredential(tokenHash))
                 .orElseThrow(() -> new MergepoolException(ErrorCode.UNAUTHENTICATED, "The bearer token is not valid"));
     }
 
     /** Asks every stream, since a token does not name its tenant. An unavailable stream delays no token that another has. */
-private Optional<TenantCredential> readCredential(ByteString tokenHash) {
-CatalogSnapshot snapshot = catalog.readSnapshot();
-findUnloggedTenant(snapshot, tokenHash).ifPresent(reconciler::logTenant);
-CompletableFuture<Optional<TenantCredential>> match = new CompletableFuture<>();
-CompletableFuture<Optional<TenantCredential>> allStreams = Futures.collectResults(snapshot.listHomeStreams().stream()
-.map(streamIndex -> log.refreshStream(streamIndex).thenApply(current -> current.findCredential(tokenHash)).thenApply(credential -> credential.isPresent() && match.complete(credential))).toList())
-.thenApply(_ -> match.getNow(Optional.empty()));
-return Futures.awaitResult(match.applyToEither(allStreams, credential -> credential), "read the tenant catalogs");
-}
+    private Optional<TenantCredential> readCredential(ByteString tokenHash) {
+        CatalogSnapshot snapshot = catalog.readSnapshot();
+        findUnloggedTenant(snapshot, tokenHash).ifPresent(reconciler::logTenant);
+        CompletableFuture<Optional<TenantCredential>> match = new CompletableFuture<>();
+        CompletableFuture<Optional<TenantCredential>> allStreams = Futures.collectResults(
+                        snapshot.listHomeStreams().stream()
+                                .map(streamIndex -> log.refreshStream(streamIndex)
+                                        .thenApply(current -> current.findCredential(tokenHash))
+                                        .thenApply(credential -> credential.isPresent() && match.complete(credential)))
+                                .toList())
+                .thenApply(_ -> match.getNow(Optional.empty()));
+        return Futures.awaitResult(
+                match.applyToEither(allStreams, credential -> credential), "read the tenant catalogs");
+    }
 
-private static Optional<String> findUnloggedTenant(CatalogSnapshot snapshot, ByteString tokenHash) {
-return snapshot.getMessage().getTenantsList().stream().filter(tenant -> tenant.getTokenHash().equals(tokenHash)).map(tenant -> tenant.getPolicy().getTenantName()).findAny();
-}
+    private static Optional<String> findUnloggedTenant(CatalogSnapshot snapshot, ByteString tokenHash) {
+        return snapshot.getMessage().getTenantsList().stream()
+                .filter(tenant -> tenant.getTokenHash().equals(tokenHash))
+                .map(tenant -> tenant.getPolicy().getTenantName())
+                .findAny();
+    }
 
-/** Throws UNAUTHENTICATED if this node has seen the revocation of {@code credential}. Does not block. */
+    /** Throws UNAUTHENTICATED if this node has seen the revocation of {@code credential}. Does not block. */
     public void checkToken(TenantCredential credential) {
         credential.checkToken(catalog.getSnapshot());
     }
@@ -102,9 +112,9 @@ return snapshot.getMessage().getTenantsList().stream().filter(tenant -> tenant.g
                     .setChangeVersion(builder.getVersion() + 1)
                     .setTokenHash(tokenHash));
             HomeStreams.assignHomeStreams(builder);
-});
-reconciler.logTenant(tenantName);
-peers.publishStream(catalog.getSnapshot().getHomeStream(tenantName));
+        });
+        reconciler.logTenant(tenantName);
+        peers.publishStream(catalog.getSnapshot().getHomeStream(tenantName));
     }
 
     public TenantPolicy updateTenant(TenantUpdate update) {
@@ -119,24 +129,35 @@ peers.publishStream(catalog.getSnapshot().getHomeStream(tenantName));
         return Objects.requireNonNull(policy.get());
     }
 
-/** The log refuses the old token at once. A node that cannot be reached refuses it after its next catalog poll. */
-public void rotateToken(TenantReference reference, ByteString tokenHash) {
-String tenantName = reference.getTenantName();
-var _ = catalog.readSnapshot();
-reconciler.logTenant(tenantName);
-CatalogSnapshot snapshot = log.readTenant(tenantName);
-if (!hasToken(snapshot, tenantName, tokenHash)) {
-// This fences an attempt that arrives late, and max_token_version one that pauses after it.
-peers.publishUpdate((_, builder) -> startChange(builder, tenantName, reference.hasCatalogVersion() ? reference.getCatalogVersion() : Long.MAX_VALUE));
-TenantCatalog logged = snapshot.findTenantCatalog(tenantName).orElseThrow(() -> createNotFoundError(tenantName));
-log.commitEdit(snapshot.findTenant(tenantName).orElseThrow(), CatalogEdit.newBuilder().setSetToken(CatalogEdit.SetToken.newBuilder().setTokenHash(tokenHash).setMaxTokenVersion(logged.getTokenVersion())));
-}
-peers.publishStream(snapshot.getHomeStream(tenantName));
-}
+    /** The log refuses the old token at once. A node that cannot be reached refuses it after its next catalog poll. */
+    public void rotateToken(TenantReference reference, ByteString tokenHash) {
+        String tenantName = reference.getTenantName();
+        var _ = catalog.readSnapshot();
+        reconciler.logTenant(tenantName);
+        CatalogSnapshot snapshot = log.readTenant(tenantName);
+        if (!hasToken(snapshot, tenantName, tokenHash)) {
+            // This fences an attempt that arrives late, and max_token_version one that pauses after it.
+            peers.publishUpdate((_, builder) -> startChange(
+                    builder,
+                    tenantName,
+                    reference.hasCatalogVersion() ? reference.getCatalogVersion() : Long.MAX_VALUE));
+            TenantCatalog logged =
+                    snapshot.findTenantCatalog(tenantName).orElseThrow(() -> createNotFoundError(tenantName));
+            log.commitEdit(
+                    snapshot.findTenant(tenantName).orElseThrow(),
+                    CatalogEdit.newBuilder()
+                            .setSetToken(CatalogEdit.SetToken.newBuilder()
+                                    .setTokenHash(tokenHash)
+                                    .setMaxTokenVersion(logged.getTokenVersion())));
+        }
+        peers.publishStream(snapshot.getHomeStream(tenantName));
+    }
 
     /** Throws INVALID_ARGUMENT if {@code tokenHash} is malformed or another tenant's. */
     private static boolean hasToken(CatalogSnapshot snapshot, String tenantName, ByteString tokenHash) {
-        Optional<String> ownerName = snapshot.findCredential(tokenHash).map(TenantCredential::tenantName).or(() -> findUnloggedTenant(snapshot, tokenHash));
+        Optional<String> ownerName = snapshot.findCredential(tokenHash)
+                .map(TenantCredential::tenantName)
+                .or(() -> findUnloggedTenant(snapshot, tokenHash));
         if (tokenHash.size() != TOKEN_HASH_BYTES
                 || !ownerName.orElse(tenantName).equals(tenantName)) {
             throw new MergepoolException(
@@ -153,18 +174,16 @@ peers.publishStream(snapshot.getHomeStream(tenantName));
      */
     public OptionalLong startDeletion(TenantDeletion deletion) {
         String tenantName = deletion.getTenantName();
-        Optional<CatalogTenant> deletedTenant = peers.publishUpdate(
-                        (_, builder) -> findTenant(builder, tenantName)
-                                .filter(tenant -> tenant.getFirstPolicyVersion() <= deletion.getPolicyVersion())
-                                .ifPresent(tenant -> {
-                                    builder.setMaxDeletedPolicyVersion(Math.max(
-                                            builder.getMaxDeletedPolicyVersion(), deletion.getPolicyVersion()));
-                                    tenant.setIsDeleting(true).clearTokenHash();
-                                    builder.getTablesBuilderList().stream()
-                                            .filter(table ->
-                                                    table.getTenantName().equals(tenantName))
-                                            .forEach(table -> table.setIsDropping(true));
-                                }))
+        Optional<CatalogTenant> deletedTenant = peers.publishUpdate((_, builder) -> findTenant(builder, tenantName)
+                        .filter(tenant -> tenant.getFirstPolicyVersion() <= deletion.getPolicyVersion())
+                        .ifPresent(tenant -> {
+                            builder.setMaxDeletedPolicyVersion(
+                                    Math.max(builder.getMaxDeletedPolicyVersion(), deletion.getPolicyVersion()));
+                            tenant.setIsDeleting(true).clearTokenHash();
+                            builder.getTablesBuilderList().stream()
+                                    .filter(table -> table.getTenantName().equals(tenantName))
+                                    .forEach(table -> table.setIsDropping(true));
+                        }))
                 .findTenant(tenantName)
                 .filter(CatalogTenant::getIsDeleting);
         deletedTenant.ifPresent(this::logDeletion);
@@ -172,17 +191,18 @@ peers.publishStream(snapshot.getHomeStream(tenantName));
     }
 
     /** No record of the tenant commits after this. A damaged stream logs nothing, so it needs no such edit. */
-private void logDeletion(CatalogTenant tenant) {
-try {
-log.commitEdit(tenant, CatalogEdit.newBuilder().setDeleteTenant(CatalogEdit.DeleteTenant.getDefaultInstance()));
-} catch (MergepoolException error) {
-if (error.getCode() != ErrorCode.CORRUPT_DATA) {
-throw error;
-}
-}
-}
+    private void logDeletion(CatalogTenant tenant) {
+        try {
+            log.commitEdit(
+                    tenant, CatalogEdit.newBuilder().setDeleteTenant(CatalogEdit.DeleteTenant.getDefaultInstance()));
+        } catch (MergepoolException error) {
+            if (error.getCode() != ErrorCode.CORRUPT_DATA) {
+                throw error;
+            }
+        }
+    }
 
-/** Returns whether the current catalog still has the tenant, so that no successor can exist yet. */
+    /** Returns whether the current catalog still has the tenant, so that no successor can exist yet. */
     public boolean isBeingDeleted(String tenantName, long tenantId) {
         return catalog.readSnapshot()
                 .findTenant(tenantName)
@@ -250,9 +270,8 @@ throw error;
     /** Returns the entry to change. Throws FENCED if it was changed after {@code catalogVersion}. */
     private static CatalogTenant.Builder startChange(
             GroupCatalog.Builder catalog, String tenantName, long catalogVersion) {
-        CatalogTenant.Builder tenant = findTenant(catalog, tenantName)
-                .orElseThrow(
-                        () -> createNotFoundError(tenantName));
+        CatalogTenant.Builder tenant =
+                findTenant(catalog, tenantName).orElseThrow(() -> createNotFoundError(tenantName));
         if (tenant.getIsDeleting()) {
             throw new MergepoolException(ErrorCode.NOT_FOUND, describeDeletion(tenantName));
         }
@@ -269,7 +288,7 @@ throw error;
                 .formatted(tenantName, tenantName);
     }
 
-private static MergepoolException createNotFoundError(String tenantName) {
-return new MergepoolException(ErrorCode.NOT_FOUND, "Tenant " + tenantName + " does not exist");
-}
+    private static MergepoolException createNotFoundError(String tenantName) {
+        return new MergepoolException(ErrorCode.NOT_FOUND, "Tenant " + tenantName + " does not exist");
+    }
 }

@@ -64,7 +64,7 @@ public final class BrokenLinks {
     }
 
     /** Returns the members that may own shards and lead log streams, at least one if there is any. */
-    List<GroupMember> listConnectedMembers() {
+    public List<GroupMember> listConnectedMembers() {
         List<GroupMember> connectedMembers = members.stream()
                 .filter(member -> !isolatedNodeIds.contains(member.getNodeId()))
                 .toList();

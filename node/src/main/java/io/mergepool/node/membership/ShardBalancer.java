@@ -222,8 +222,7 @@ final class ShardBalancer {
     /** Asks the owners of {@code shards}. The result lacks the shards of one that fails. */
     private CompletableFuture<Map<ShardId, OwnedBacklog>> readBacklogs(CatalogSnapshot snapshot, List<ShardId> shards) {
         return Futures.collectResults(shards.stream()
-                        .flatMap(shard -> snapshot
-                                .findOwner(shard.getTableId(), shard.getShardIndex()).stream())
+                        .flatMap(shard -> snapshot.findOwner(shard.getTableId(), shard.getShardIndex()).stream())
                         .distinct()
                         .map(owner -> Futures.<ShardBacklogSizes>startCall(
                                         observer -> peers.getConnection(owner.getNodeId(), owner.getAddress())

@@ -1,12 +1,12 @@
 package io.mergepool.node.membership;
 
-import io.mergepool.protocol.CatalogTable;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogSnapshot;
 import io.mergepool.node.routing.Peers;
 import io.mergepool.node.rpc.Futures;
+import io.mergepool.protocol.CatalogTable;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.ShardHost;
@@ -26,7 +26,7 @@ final class ShardReconciler {
     private final Catalog catalog;
     private final Peers peers;
     private final ShardHost host;
-    
+
     private final Set<ShardId> busyShards = ConcurrentHashMap.newKeySet();
     private final Set<ShardId> droppedShards = ConcurrentHashMap.newKeySet();
     private final Set<ShardId> failingShards = ConcurrentHashMap.newKeySet();
@@ -36,7 +36,6 @@ final class ShardReconciler {
         this.catalog = catalog;
         this.peers = peers;
         this.host = host;
-        
     }
 
     /** Starts the missing transitions, and returns whether none was missing. One thread calls it. */
@@ -58,7 +57,7 @@ final class ShardReconciler {
                 assignedShards.add(shard);
                 if (table.getIsDropping()) {
                     isReconciled = false;
-                    advanceDrop( table, shard);
+                    advanceDrop(table, shard);
                 } else if (!ownedShards.contains(shard)) {
                     // A shard that cannot be opened must not keep the node from becoming ready.
                     if (!failingShards.contains(shard)) {
@@ -87,8 +86,8 @@ final class ShardReconciler {
     }
 
     /** Each owner drops its shards. The owner of shard 0 then removes the table's placement. */
-    private void advanceDrop( CatalogTable table, ShardId shard) {
-        
+    private void advanceDrop(CatalogTable table, ShardId shard) {
+
         if (!droppedShards.contains(shard)) {
             startTransition(shard, "drop", _ -> host.dropShard(shard).thenRun(() -> droppedShards.add(shard)));
         } else if (shard.getShardIndex() == 0 && isDropped(table)) {
@@ -101,9 +100,10 @@ final class ShardReconciler {
 
     private boolean isDropped(CatalogTable table) {
         return Futures.awaitResult(
-                        Futures.collectResults(CatalogSnapshot.listShardIds(table.getTableId(), table.getNodeNamesCount()).stream()
-                                .map(host::readManifest)
-                                .toList()),
+                        Futures.collectResults(
+                                CatalogSnapshot.listShardIds(table.getTableId(), table.getNodeNamesCount()).stream()
+                                        .map(host::readManifest)
+                                        .toList()),
                         "read the manifests of table_id=" + table.getTableId())
                 .stream()
                 .allMatch(manifest -> manifest.map(Manifest::getIsDropped).orElse(true));

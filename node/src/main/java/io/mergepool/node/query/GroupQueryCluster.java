@@ -1,7 +1,5 @@
 package io.mergepool.node.query;
 
-import io.mergepool.protocol.CatalogTable;
-import io.mergepool.protocol.TenantTable;
 import com.google.common.base.Suppliers;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ErrorReason;
@@ -11,6 +9,7 @@ import io.mergepool.node.catalog.CatalogSnapshot;
 import io.mergepool.node.membership.BrokenLinks;
 import io.mergepool.node.routing.Peers;
 import io.mergepool.node.rpc.Futures;
+import io.mergepool.protocol.CatalogTable;
 import io.mergepool.protocol.GroupMember;
 import io.mergepool.protocol.QueryNode;
 import io.mergepool.protocol.QueryServiceGrpc;
@@ -86,7 +85,9 @@ public final class GroupQueryCluster implements QueryCluster {
     public IntFunction<QueryNode> getOwners(TableDefinition definition) {
         CatalogSnapshot snapshot = catalog.getSnapshot();
         var _ = snapshot.getActiveTable(definition);
-CatalogTable placement = snapshot.findPlacement(definition.tableId()).orElseThrow(() -> new MergepoolException(ErrorCode.NOT_OWNER, "Table %s has no placement".formatted(definition.name())));
+        CatalogTable placement = snapshot.findPlacement(definition.tableId())
+                .orElseThrow(() -> new MergepoolException(
+                        ErrorCode.NOT_OWNER, "Table %s has no placement".formatted(definition.name())));
         // Without a member to ask, this node answers NOT_OWNER and the query is repeated.
         Map<String, QueryNode> nodes = getNodesByName(snapshot);
         return shardIndex -> nodes.getOrDefault(placement.getNodeNames(shardIndex), localNode);
@@ -186,17 +187,21 @@ CatalogTable placement = snapshot.findPlacement(definition.tableId()).orElseThro
         }
     }
 
-@Override
-public long checkNames(Collection<PlanNode.Scan> scans) {
-CatalogSnapshot snapshot = catalog.getSnapshot();
-scans.forEach(scan -> snapshot.checkDefinition(scan.table().tableId(), scan.table().version()));
-return scans.stream().mapToLong(scan -> scan.table().version()).max().orElse(0);
-}
+    @Override
+    public long checkNames(Collection<PlanNode.Scan> scans) {
+        CatalogSnapshot snapshot = catalog.getSnapshot();
+        scans.forEach(scan ->
+                snapshot.checkDefinition(scan.table().tableId(), scan.table().version()));
+        return scans.stream().mapToLong(scan -> scan.table().version()).max().orElse(0);
+    }
 
     @Override
     public void checkNamesUnchanged(List<ShardId> shards, long catalogVersion) {
         CatalogSnapshot snapshot = catalog.getSnapshot();
-        if (shards.stream().anyMatch(shard -> snapshot.findTable(shard.getTableId()).filter(table -> table.entry().getDefinitionVersion() <= catalogVersion).isEmpty())) {
+        if (shards.stream()
+                .anyMatch(shard -> snapshot.findTable(shard.getTableId())
+                        .filter(table -> table.entry().getDefinitionVersion() <= catalogVersion)
+                        .isEmpty())) {
             // The coordinator repeats the query after this error, and so checks its names again.
             throw new MergepoolException(
                     ErrorCode.NOT_OWNER, "A table of the query was altered after catalog_version=" + catalogVersion);

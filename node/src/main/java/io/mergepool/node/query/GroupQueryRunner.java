@@ -1,6 +1,5 @@
 package io.mergepool.node.query;
 
-import java.util.function.Consumer;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Stopwatch;
@@ -20,6 +19,7 @@ import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.plan.TableStatistics;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -42,7 +42,7 @@ public final class GroupQueryRunner implements QueryRunner {
 
     private final QueryEngine engine;
     private final Catalog catalog;
-private final Consumer<String> tenantRefresher;
+    private final Consumer<String> tenantRefresher;
 
     /** @param localRowCount the rows of this node's shards at the time */
     private record CachedStatistics(TableStatistics statistics, long localRowCount, long expiryNanos) {}
@@ -54,15 +54,16 @@ private final Consumer<String> tenantRefresher;
             .build();
 
     /** @param tenantRefresher starts to read the catalog of the tenant whose name it is given */
-public GroupQueryRunner(QueryEngine engine, Catalog catalog, Consumer<String> tenantRefresher) {
-this.tenantRefresher = tenantRefresher;
+    public GroupQueryRunner(QueryEngine engine, Catalog catalog, Consumer<String> tenantRefresher) {
+        this.tenantRefresher = tenantRefresher;
         this.engine = engine;
         this.catalog = catalog;
     }
 
     @Override
     public BatchIterator executeQuery(PlanNode plan, QueryOptions options) {
-        return runOnOwners(options.tenantName(), options.timeout(), usedTime -> engine.executeQuery(plan, options, usedTime));
+        return runOnOwners(
+                options.tenantName(), options.timeout(), usedTime -> engine.executeQuery(plan, options, usedTime));
     }
 
     @Override
@@ -81,8 +82,10 @@ this.tenantRefresher = tenantRefresher;
         if (cached != null && 10 * Math.abs(localRowCount - cached.localRowCount) < cached.localRowCount) {
             return cached.statistics;
         }
-        TableStatistics statistics =
-                runOnOwners(table.tenantName(), Futures.REQUEST_TIMEOUT, _ -> engine.readStatistics(table, Futures.REQUEST_TIMEOUT));
+        TableStatistics statistics = runOnOwners(
+                table.tenantName(),
+                Futures.REQUEST_TIMEOUT,
+                _ -> engine.readStatistics(table, Futures.REQUEST_TIMEOUT));
         Duration lifetime = Duration.ofMillis(
                 Math.clamp(statistics.rowCount() / ROWS_PER_CACHED_MILLISECOND, 2000, MAX_CACHED_MILLIS));
         statisticsByTableId.put(
@@ -122,7 +125,7 @@ this.tenantRefresher = tenantRefresher;
                 }
                 // The refresh is not awaited, so the deadline applies even while the store is unreachable.
                 var _ = catalog.refreshSnapshot();
-tenantRefresher.accept(tenantName);
+                tenantRefresher.accept(tenantName);
                 int waiterCount = Math.min(MAX_RESUME_INTERVAL_COUNT, catalog.getWaiterCount());
                 // Some of the waiting queries are due soon, and the first to succeed wakes the others.
                 hasWaitedInFull = !QueryBackoff.awaitAttempt(

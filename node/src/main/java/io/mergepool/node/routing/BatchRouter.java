@@ -1,14 +1,9 @@
 package io.mergepool.node.routing;
 
-import io.mergepool.common.ErrorReason;
-
-import io.mergepool.protocol.TableRead;
-
-import io.mergepool.protocol.CatalogPrecondition;
-
 import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.ErrorReason;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchCodec;
@@ -17,6 +12,7 @@ import io.mergepool.frontend.statement.ProducerPool;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogSnapshot;
 import io.mergepool.node.catalog.TenantCredential;
+import io.mergepool.protocol.CatalogPrecondition;
 import io.mergepool.protocol.CatalogTenant;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRequest;
@@ -25,10 +21,10 @@ import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardBatch;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.ShardOperation;
+import io.mergepool.protocol.TableRead;
 import io.mergepool.protocol.TableWrite;
 import io.mergepool.query.ChangeSet;
 import io.mergepool.query.Session;
-import io.mergepool.query.StaleNameException;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.TableRows;
 import io.mergepool.shard.ShardHost;
@@ -96,9 +92,7 @@ public final class BatchRouter {
 
     private TableWrite encodeWrite(TableRows tableRows, CommitRequest header) {
         TableDefinition table = tableRows.table();
-        TableWrite.Builder write = TableWrite.newBuilder()
-                .setTableId(table.tableId())
-                ;
+        TableWrite.Builder write = TableWrite.newBuilder().setTableId(table.tableId());
         if (tableRows.rows().rowCount() > 0) {
             Map<Integer, ShardBatch> headersByShardIndex = header.getWritesList().stream()
                     .filter(other -> other.getTableId() == table.tableId())
@@ -141,7 +135,8 @@ public final class BatchRouter {
             return CompletableFuture.failedFuture(new MergepoolException(ErrorCode.UNAVAILABLE, storeRefusal.get()));
         }
         List<TableDefinition> tables = writes.stream().map(TableRows::table).toList();
-CommitRequest.Builder request = header.toBuilder().clearWrites().setCatalogPrecondition(createPrecondition(caller, tables, header));
+        CommitRequest.Builder request =
+                header.toBuilder().clearWrites().setCatalogPrecondition(createPrecondition(caller, tables, header));
         writes.forEach(write -> request.addWrites(encodeWrite(write, header)));
         RequestId requestId = clientRequestId == null ? producers.acquireRequestId() : clientRequestId;
         request.getRecordBuilder()
@@ -156,35 +151,47 @@ CommitRequest.Builder request = header.toBuilder().clearWrites().setCatalogPreco
     }
 
     /** Checks the plan of {@code request} against this node's replica. The leader then checks only the edits after that version. */
-private CatalogPrecondition createPrecondition(TenantCredential caller, List<TableDefinition> tables, CommitRequest request) {
-CatalogSnapshot snapshot = catalog.getSnapshot();
-caller.checkToken(snapshot);
-CatalogPrecondition.Builder precondition = CatalogPrecondition.newBuilder().setTokenHash(caller.tokenHash())
-.setCatalogVersion(snapshot.findTenantCatalog(caller.tenantName()).orElseThrow().getVersion());
-tables.forEach(snapshot::checkNames);
-List<TableRead> reads = request.getReadSet().getTablesList();
-reads.forEach(read -> snapshot.checkDefinition(read.getTableId(), read.getTableVersion()));
-return precondition.addAllReadTableIds(reads.stream().map(TableRead::getTableId).distinct().toList()).build();
-}
+    private CatalogPrecondition createPrecondition(
+            TenantCredential caller, List<TableDefinition> tables, CommitRequest request) {
+        CatalogSnapshot snapshot = catalog.getSnapshot();
+        caller.checkToken(snapshot);
+        CatalogPrecondition.Builder precondition = CatalogPrecondition.newBuilder()
+                .setTokenHash(caller.tokenHash())
+                .setCatalogVersion(snapshot.findTenantCatalog(caller.tenantName())
+                        .orElseThrow()
+                        .getVersion());
+        tables.forEach(snapshot::checkNames);
+        List<TableRead> reads = request.getReadSet().getTablesList();
+        reads.forEach(read -> snapshot.checkDefinition(read.getTableId(), read.getTableVersion()));
+        return precondition
+                .addAllReadTableIds(
+                        reads.stream().map(TableRead::getTableId).distinct().toList())
+                .build();
+    }
 
-/** Sends {@code request} again after an edit that leaves its meaning unchanged, such as the drop of a column that it omits. */
-private CompletableFuture<CommitOutcome> sendWhileCurrent(TenantCredential caller, List<TableDefinition> tables, CommitRequest request, boolean isClientId) {
-Context callContext = Context.current();
-return sendRequest(tables, request, isClientId).exceptionallyCompose(failure -> {
-MergepoolException error = GrpcErrors.toMergepoolException(failure);
-if (error.getReason() != ErrorReason.STALE_CATALOG || request.hasCatalogEdit()) {
-throw error;
-}
-CatalogPrecondition precondition = createPrecondition(caller, tables, request);
-if (precondition.equals(request.getCatalogPrecondition())) {
-throw error;
-}
-return CompletableFuture.completedFuture(request.toBuilder().setCatalogPrecondition(precondition).build())
-.thenComposeAsync(current -> sendWhileCurrent(caller, tables, current, isClientId), callContext.fixedContextExecutor(Runnable::run));
-});
-}
+    /** Sends {@code request} again after an edit that leaves its meaning unchanged, such as the drop of a column that it omits. */
+    private CompletableFuture<CommitOutcome> sendWhileCurrent(
+            TenantCredential caller, List<TableDefinition> tables, CommitRequest request, boolean isClientId) {
+        Context callContext = Context.current();
+        return sendRequest(tables, request, isClientId).exceptionallyCompose(failure -> {
+            MergepoolException error = GrpcErrors.toMergepoolException(failure);
+            if (error.getReason() != ErrorReason.STALE_CATALOG || request.hasCatalogEdit()) {
+                throw error;
+            }
+            CatalogPrecondition precondition = createPrecondition(caller, tables, request);
+            if (precondition.equals(request.getCatalogPrecondition())) {
+                throw error;
+            }
+            return CompletableFuture.completedFuture(request.toBuilder()
+                            .setCatalogPrecondition(precondition)
+                            .build())
+                    .thenComposeAsync(
+                            current -> sendWhileCurrent(caller, tables, current, isClientId),
+                            callContext.fixedContextExecutor(Runnable::run));
+        });
+    }
 
-private CompletableFuture<CommitOutcome> sendRequest(
+    private CompletableFuture<CommitOutcome> sendRequest(
             List<TableDefinition> tables, CommitRequest request, boolean isClientId) {
         String tenantName = request.getRecord().getTenantName();
         int sizeBytes = request.getSerializedSize();

@@ -1,19 +1,10 @@
 package io.mergepool.node.routing;
 
-import io.mergepool.protocol.TenantCatalog;
-
-import io.mergepool.protocol.CatalogEdit;
-
-import com.google.common.util.concurrent.Futures;
-
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
-import io.mergepool.common.MergepoolException;
-import io.mergepool.common.SafetyRule;
 import io.mergepool.format.Column;
-import io.mergepool.format.TableSchema;
 import io.mergepool.frontend.statement.ProducerPool;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogSnapshot;
@@ -21,16 +12,17 @@ import io.mergepool.node.catalog.GroupTenantAccess;
 import io.mergepool.node.catalog.Tables;
 import io.mergepool.node.catalog.TenantCredential;
 import io.mergepool.node.catalog.Tenants;
+import io.mergepool.node.rpc.Futures;
 import io.mergepool.node.rpc.ShardErrors;
+import io.mergepool.protocol.CatalogEdit;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.IndexQuery;
-import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardOperation;
 import io.mergepool.protocol.ShardResult;
-import io.mergepool.protocol.TableAlteration;
+import io.mergepool.protocol.TenantCatalog;
 import io.mergepool.query.ChangeSet;
 import io.mergepool.query.Session;
 import io.mergepool.query.ShardOutcome;
@@ -44,15 +36,12 @@ import io.mergepool.shard.ledger.LedgerStates;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -68,28 +57,21 @@ public final class GroupWarehouse implements Warehouse {
     private final ShardRouter router;
     private final BatchRouter batchRouter;
 
-    
     private final ProducerPool producers;
     private final TenantCredential caller;
     private volatile Consumer<CommitRequest> commitListener = _ -> {};
 
     /** Creates a warehouse without a caller, which only authenticates. */
     public GroupWarehouse(
-            Catalog catalog,
-            Tenants tenants,
-            Tables tables,
-            ShardRouter router,
-            BatchRouter batchRouter) {
+            Catalog catalog, Tenants tenants, Tables tables, ShardRouter router, BatchRouter batchRouter) {
         this.catalog = catalog;
         this.tenants = tenants;
         this.tables = tables;
         this.router = router;
         this.batchRouter = batchRouter;
-        
+
         this.producers = new ProducerPool();
         this.caller = TenantCredential.NONE;
-        
-        
     }
 
     private GroupWarehouse(GroupWarehouse shared, TenantCredential caller) {
@@ -98,7 +80,7 @@ public final class GroupWarehouse implements Warehouse {
         this.tables = shared.tables;
         this.router = shared.router;
         this.batchRouter = shared.batchRouter;
-        
+
         this.producers = shared.producers;
         this.caller = caller;
         this.commitListener = shared.commitListener;
@@ -122,55 +104,49 @@ public final class GroupWarehouse implements Warehouse {
         return result;
     }
 
-
-
-
-
-
-
-private <T> CompletableFuture<T> runStatementOperation(TableDefinition table, Supplier<CompletableFuture<T>> change) {
-return new OutageTimeout(LEASE_CHECK_INTERVAL, catalog::checkLease).limitWait(Futures.startOperation(() -> {
-catalog.checkLease();
-CatalogSnapshot snapshot = catalog.getSnapshot();
-caller.checkToken(snapshot);
-if (snapshot.getActiveTable(table).entry().getNamesVersion() > table.version()) {
-throw StaleNameException.createError("Table %s or one of its columns lost its name".formatted(table.name()));
-}
-return change.get();
-}));
-}
+    private <T> CompletableFuture<T> runStatementOperation(
+            TableDefinition table, Supplier<CompletableFuture<T>> change) {
+        return new OutageTimeout(LEASE_CHECK_INTERVAL, catalog::checkLease).limitWait(Futures.startOperation(() -> {
+            catalog.checkLease();
+            CatalogSnapshot snapshot = catalog.getSnapshot();
+            caller.checkToken(snapshot);
+            if (snapshot.getActiveTable(table).entry().getNamesVersion() > table.version()) {
+                throw StaleNameException.createError(
+                        "Table %s or one of its columns lost its name".formatted(table.name()));
+            }
+            return change.get();
+        }));
+    }
 
     @Override
     public OptionalLong readTableId(String tenantName, String tableName) {
-        return checkLookup(tables.readTenant(tenantName).findTable(tenantName, tableName).stream().mapToLong(table -> table.definition().tableId()).findAny());
+        return checkLookup(tables.readTenant(tenantName).findTable(tenantName, tableName).stream()
+                .mapToLong(table -> table.definition().tableId())
+                .findAny());
     }
-
-
-
-
-
-
 
     @Override
     public Optional<TableDefinition> findTable(String tenantName, String tableName) {
         return checkLookup(tables.findTable(tenantName, tableName));
-}
+    }
 
-@Override
-public long getCatalogVersion() {
-return getCatalogVersion(catalog.getSnapshot());
-}
+    @Override
+    public long getCatalogVersion() {
+        return getCatalogVersion(catalog.getSnapshot());
+    }
 
-@Override
-public long readCatalogVersion() {
-return checkLookup(getCatalogVersion(tables.readTenant(caller.tenantName())));
-}
+    @Override
+    public long readCatalogVersion() {
+        return checkLookup(getCatalogVersion(tables.readTenant(caller.tenantName())));
+    }
 
-private long getCatalogVersion(CatalogSnapshot snapshot) {
-return snapshot.findTenantCatalog(caller.tenantName()).map(TenantCatalog::getVersion).orElse(0L);
-}
+    private long getCatalogVersion(CatalogSnapshot snapshot) {
+        return snapshot.findTenantCatalog(caller.tenantName())
+                .map(TenantCatalog::getVersion)
+                .orElse(0L);
+    }
 
-@Override
+    @Override
     public List<Column> listFormerColumns(TableDefinition table) {
         return catalog.getSnapshot().findTable(table.tableId()).stream()
                 .flatMap(current -> current.entry().getFormerColumnsList().stream())
@@ -193,18 +169,24 @@ return snapshot.findTenantCatalog(caller.tenantName()).map(TenantCatalog::getVer
             List<TableRows> writes, @Nullable RequestId requestId, CommitRequest header) {
         commitListener.accept(header);
         catalog.checkLease();
-if (!header.hasCatalogEdit()) {
-return batchRouter.commitRecord(caller, writes, requestId, header);
-}
-CatalogEdit edit = tables.prepareEdit(caller.tenantName(), header.getCatalogEdit());
-CommitOutcome outcome = batchRouter.commitRecord(caller, writes, requestId, header.toBuilder().setCatalogEdit(edit).build()).join();
-if (outcome.hasRowCount()) {
-tables.completeEdit(caller.tenantName(), edit);
-}
-return CompletableFuture.completedFuture(outcome);
-}
+        if (!header.hasCatalogEdit()) {
+            return batchRouter.commitRecord(caller, writes, requestId, header);
+        }
+        CatalogEdit edit = tables.prepareEdit(caller.tenantName(), header.getCatalogEdit());
+        CommitOutcome outcome = batchRouter
+                .commitRecord(
+                        caller,
+                        writes,
+                        requestId,
+                        header.toBuilder().setCatalogEdit(edit).build())
+                .join();
+        if (outcome.hasRowCount()) {
+            tables.completeEdit(caller.tenantName(), edit);
+        }
+        return CompletableFuture.completedFuture(outcome);
+    }
 
-@Override
+    @Override
     public boolean mayHaveLegacyStatements() {
         return catalog.getSnapshot()
                 .findTenant(caller.tenantName())
@@ -224,22 +206,11 @@ return CompletableFuture.completedFuture(outcome);
                 .thenApply(batchNumber -> batchNumber < 0 ? OptionalLong.empty() : OptionalLong.of(batchNumber));
     }
 
-
-
-
-
-
-
-
-
-
-
-
-
     @Override
     public CompletableFuture<Void> checkShards(
             TableDefinition table, Map<Integer, ByteString> mutationsByShard, @Nullable RequestId requestId) {
-        return runStatementOperation(table,
+        return runStatementOperation(
+                        table,
                         () -> router.collectResults(
                                 table, listOperations(mutationsByShard, ShardOperation.Builder::setCheck), requestId))
                 .thenAccept(results -> ShardOutcome.checkOutcomes(
@@ -249,7 +220,8 @@ return CompletableFuture.completedFuture(outcome);
     @Override
     public CompletableFuture<Map<Integer, ShardOutcome>> mutateShards(
             TableDefinition table, Map<Integer, ByteString> mutationsByShard, boolean isChecked, RequestId requestId) {
-        return runStatementOperation(table,
+        return runStatementOperation(
+                        table,
                         () -> router.collectResults(
                                 table,
                                 listOperations(
@@ -261,10 +233,8 @@ return CompletableFuture.completedFuture(outcome);
                 .thenApply(results -> Maps.transformValues(results, ShardErrors::getOutcome));
     }
 
-
-
     @Override
-public CompletableFuture<Map<Integer, ShardOutcome>> findOutcomes(
+    public CompletableFuture<Map<Integer, ShardOutcome>> findOutcomes(
             TableDefinition table, Set<Integer> shardIndexes, RequestId requestId) {
         return router.executeOperations(
                         table,

@@ -1,11 +1,11 @@
 package io.mergepool.node.routing;
 
-import io.mergepool.protocol.CatalogReference;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogSnapshot;
 import io.mergepool.node.membership.BrokenLinks;
 import io.mergepool.node.membership.LinkMonitor;
 import io.mergepool.node.rpc.Futures;
+import io.mergepool.protocol.CatalogReference;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.GroupCatalog;
 import io.mergepool.protocol.GroupMember;
@@ -85,20 +85,28 @@ public final class Peers implements AutoCloseable {
 
     /** Waits briefly until the other nodes have read {@code updated}, and returns it. */
     public CatalogSnapshot publishSnapshot(CatalogSnapshot updated) {
-        return Futures.awaitResult(notifyMembers(updated, CatalogReference.getDefaultInstance()), "publish the catalog");
+        return Futures.awaitResult(
+                notifyMembers(updated, CatalogReference.getDefaultInstance()), "publish the catalog");
     }
 
     /** Like {@link #publishUpdate}, but does not block. */
     public CompletableFuture<CatalogSnapshot> startUpdate(BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change) {
-        return catalog.updateCatalog(change).thenCompose(updated -> notifyMembers(updated, CatalogReference.getDefaultInstance()));
+        return catalog.updateCatalog(change)
+                .thenCompose(updated -> notifyMembers(updated, CatalogReference.getDefaultInstance()));
     }
 
     /** Waits briefly until the other nodes have read the tenant catalogs of a stream. Those that miss it poll. */
-public void publishStream(int streamIndex) {
-Futures.awaitResult(notifyMembers(catalog.getSnapshot(), CatalogReference.newBuilder().setStreamIndex(streamIndex).build()), "publish the catalog");
-}
+    public void publishStream(int streamIndex) {
+        Futures.awaitResult(
+                notifyMembers(
+                        catalog.getSnapshot(),
+                        CatalogReference.newBuilder()
+                                .setStreamIndex(streamIndex)
+                                .build()),
+                "publish the catalog");
+    }
 
-private CompletableFuture<CatalogSnapshot> notifyMembers(CatalogSnapshot updated, CatalogReference reference) {
+    private CompletableFuture<CatalogSnapshot> notifyMembers(CatalogSnapshot updated, CatalogReference reference) {
         Map<String, String> addressesByNodeId = new TreeMap<>();
         // A drained node is no member, but serves clients.
         host.getLiveNodes().forEach(node -> addressesByNodeId.put(node.nodeId(), node.address()));

@@ -97,8 +97,7 @@ public final class ShardRouter {
     /** Like {@link #executeOperations}, but a result may hold an error that its shard's owner returned. */
     CompletableFuture<NavigableMap<Integer, ShardResult>> collectResults(
             TableDefinition table, List<ShardOperation> operations, @Nullable RequestId requestId) {
-        ShardOperations.Builder template =
-                ShardOperations.newBuilder().setTableId(table.tableId());
+        ShardOperations.Builder template = ShardOperations.newBuilder().setTableId(table.tableId());
         if (requestId != null) {
             template.setRequestId(requestId);
         }

@@ -66,8 +66,6 @@ final class CatalogReplica {
         });
     }
 
-
-
     /** Thread-safe. See {@link io.mergepool.shard.catalog.TenantCatalogs#readCatalog}. */
     CompletableFuture<StreamCatalog> readCatalog() {
         CompletableFuture<StreamCatalog> read = new CompletableFuture<>();

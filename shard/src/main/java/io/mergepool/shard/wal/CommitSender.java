@@ -95,8 +95,10 @@ public final class CommitSender {
         MergepoolException error = CommitMessages.createError(refusal);
         if (error.getCode() == ErrorCode.NOT_OWNER) {
             scheduleRetry(error, Optional.of(refusal.getUnavailableShard()).filter(_ -> refusal.hasUnavailableShard()));
-        } else if ((error.getReason() == ErrorReason.CONFLICT || error.getReason() == ErrorReason.STALE_CATALOG) && request.getCommit().getRecord().hasRequest() && !request.getCommit().hasCatalogEdit()) {
- // The record is no repeat, and a call that is still in flight meets the same refusal.
+        } else if ((error.getReason() == ErrorReason.CONFLICT || error.getReason() == ErrorReason.STALE_CATALOG)
+                && request.getCommit().getRecord().hasRequest()
+                && !request.getCommit().hasCatalogEdit()) {
+            // The record is no repeat, and a call that is still in flight meets the same refusal.
             result.completeExceptionally(error);
         } else {
             failCommit(error);

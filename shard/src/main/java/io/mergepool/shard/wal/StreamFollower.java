@@ -181,7 +181,8 @@ final class StreamFollower {
         hasDeferredFullFetch = isFullFetchDue;
         waitingShards.clear();
         // A query may read any position that a shard has reached, and checks its plan against the replica.
-CompletableFuture<LogResponse> call = connection.callLeader(LogRequest.newBuilder().setFetch(fetch)).thenCompose(catalog::awaitVersion);
+        CompletableFuture<LogResponse> call =
+                connection.callLeader(LogRequest.newBuilder().setFetch(fetch)).thenCompose(catalog::awaitVersion);
         if (call.isDone()) {
             finishFetch(shardFetches, call);
         } else {
@@ -219,7 +220,7 @@ CompletableFuture<LogResponse> call = connection.callLeader(LogRequest.newBuilde
         byteOffset += Math.max(0, response.getStoredBytes() - leaderStoredBytes);
         leaderStoredBytes = response.getStoredBytes();
         storeRefusal = response.getStoreRefusal();
-        
+
         ListMultimap<ShardId, LogSection> sections = Multimaps.index(response.getSectionsList(), LogSection::getShard);
         for (int index = 0; index < shardFetches.size(); index++) {
             ShardFetch fetch = shardFetches.get(index);

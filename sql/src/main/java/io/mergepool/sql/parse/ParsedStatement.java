@@ -6,11 +6,17 @@ import java.util.Optional;
  * The syntax tree of {@code sql}. It depends on no tenant or table, so it can be cached by its text.
  */
 public record ParsedStatement(String sql, StatementSyntax syntax, int parameterCount) {
-    /** Returns the name of the table that the statement changes, if it is an INSERT, UPDATE or DELETE. */
-    public Optional<String> findDmlTableName() {
+    /** Returns the name of the table that the statement changes, unless it is a query. */
+    public Optional<String> findChangedTableName() {
         return switch (syntax) {
             case StatementSyntax.Insert insert -> Optional.of(insert.tableName());
             case StatementSyntax.Mutation mutation -> Optional.of(mutation.tableName());
+            case StatementSyntax.CreateTable creation -> Optional.of(creation.tableName());
+            case StatementSyntax.AlterTable alteration -> Optional.of(alteration.tableName());
+            case StatementSyntax.Truncate truncation -> Optional.of(truncation.tableName());
+            case StatementSyntax.DropPartitions drop -> Optional.of(drop.tableName());
+            case StatementSyntax.SetRetention retention -> Optional.of(retention.tableName());
+            case StatementSyntax.DropTable drop -> Optional.of(drop.tableName());
             default -> Optional.empty();
         };
     }
