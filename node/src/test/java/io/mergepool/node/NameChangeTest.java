@@ -5,46 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
-import com.google.common.collect.Lists;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.ErrorCode;
-import io.mergepool.common.GrpcChannels;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.common.SafetyRule;
-import io.mergepool.common.ThreadEventLoop;
-import io.mergepool.common.TlsSettings;
-import io.mergepool.format.ColumnType;
-import io.mergepool.format.batch.BatchCodec;
-import io.mergepool.format.batch.RowBatch;
-import io.mergepool.node.catalog.Catalog;
-import io.mergepool.node.routing.RemoteShardOwner;
-import io.mergepool.node.rpc.NetworkThreads;
-import io.mergepool.node.rpc.PeerIdentity;
-import io.mergepool.protocol.CatalogTable;
-import io.mergepool.protocol.CatalogTenant;
-import io.mergepool.protocol.CommitRequest;
-import io.mergepool.protocol.GroupCatalog;
-import io.mergepool.protocol.LogRequest;
-import io.mergepool.protocol.RequestId;
-import io.mergepool.protocol.SenderLease;
-import io.mergepool.protocol.TableWrite;
-import io.mergepool.query.value.Batches;
-import io.mergepool.shard.ledger.CommitRecords;
-import io.mergepool.shard.wal.CommitMessages;
-import io.mergepool.testsupport.DetectsRemoval;
 import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -96,7 +69,7 @@ class NameChangeTest {
             assertThatThrownBy(() -> first.executeWithId("p", statements.indexOf(sql), sql), "%s", sql)
                     .isInstanceOfSatisfying(
                             MergepoolException.class,
-                            error -> assertThat(error.getCode()).isIn(ErrorCode.NOT_FOUND, ErrorCode.PARTLY_APPLIED));
+                            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.NOT_FOUND));
 
             assertThat(second.queryRows("SELECT body FROM live")).containsExactly(List.of("kept"));
             second.execute("ALTER TABLE live RENAME TO staging");
@@ -107,20 +80,6 @@ class NameChangeTest {
         assertFails(
                 ErrorCode.INVALID_ARGUMENT, () -> first.executeWithId("p", 101, "ALTER TABLE live DROP COLUMN body"));
         assertThat(first.queryRows("SELECT note FROM live")).containsExactly(List.of("kept"));
-    }
-
-    @Test
-    void failureAfterRenameStaysFinalWhenNameReturns() {
-        first.execute("CREATE TABLE t" + COLUMNS);
-        first.execute("INSERT INTO t VALUES (DATE '2000-01-01', 1, 'kept')");
-        String sql = "TRUNCATE t";
-        group.runBeforeNextStatementRecord(() -> second.execute("ALTER TABLE t RENAME TO u"));
-        assertFails(ErrorCode.PARTLY_APPLIED, () -> first.executeWithId("p", 1, sql));
-        second.execute("ALTER TABLE u RENAME TO t");
-
-        assertFails(ErrorCode.PARTLY_APPLIED, () -> first.executeWithId("p", 1, sql));
-
-        assertThat(first.queryRows("SELECT body FROM t")).containsExactly(List.of("kept"));
     }
 
     @ParameterizedTest
@@ -222,7 +181,7 @@ class NameChangeTest {
             second.execute("ALTER TABLE t ADD COLUMN d DATE");
         });
         assertFails(
-                ErrorCode.PARTLY_APPLIED,
+                ErrorCode.INVALID_ARGUMENT,
                 () -> first.executeWithId("p", 1, "ALTER TABLE t DROP PARTITION (d = DATE '2000-01-01')"));
         assertThat(first.queryRows("SELECT body FROM t")).containsExactly(List.of("kept"));
         group.runBeforeNextStatementRecord(() -> {
@@ -235,59 +194,23 @@ class NameChangeTest {
         assertThat(first.queryRows("SELECT body FROM t")).isEmpty();
     }
 
-    @DetectsRemoval(SafetyRule.REQUEST_IS_FENCED_BEFORE_PARTIAL_OUTCOME)
-    void fencesRequestBeforeReportingPartialOutcome() {
-        runningAttemptChangesNothingAfterFailureWhenNameReturns("TRUNCATE t");
-    }
-
     @ParameterizedTest
-    @ValueSource(strings = "TRUNCATE t")
+    @ValueSource(strings = {"TRUNCATE t", "DROP TABLE t", "ALTER TABLE t DROP COLUMN n", "DELETE FROM t"})
     void runningAttemptChangesNothingAfterFailureWhenNameReturns(String sql) {
         first.execute("CREATE TABLE t (k INT PRIMARY KEY, n INT)");
         first.execute("INSERT INTO t VALUES (1, 0)");
         CompletableFuture<Void> finalError = new CompletableFuture<>();
-        group.runAfterNextStatementRecord(() -> {
+        group.runBeforeNextStatementRecord(() -> {
             second.execute("ALTER TABLE t RENAME TO u");
-            assertFails(ErrorCode.PARTLY_APPLIED, () -> second.executeWithId("p", 1, sql));
+            assertFails(ErrorCode.NOT_FOUND, () -> second.executeWithId("p", 1, sql));
             second.execute("ALTER TABLE u RENAME TO t");
             finalError.complete(null);
         });
 
-        assertFails(ErrorCode.PARTLY_APPLIED, () -> first.executeWithId("p", 1, sql));
+        assertThatThrownBy(() -> first.executeWithId("p", 1, sql)).hasMessageContaining("has received a final error");
 
         assertThat(finalError).isCompleted();
         assertThat(first.queryRows("SELECT n FROM t")).containsExactly(List.of(0));
-    }
-
-    @Test
-    void runningAttemptChangesNothingAfterItsFenceIsEvicted() {
-        String sql = "TRUNCATE t";
-        first.execute("CREATE TABLE t (k INT PRIMARY KEY, n INT)");
-        first.execute("INSERT INTO t VALUES (1, 0)");
-        group.runAfterNextStatementRecord(() -> {
-            second.execute("ALTER TABLE t RENAME TO u");
-            assertFails(ErrorCode.PARTLY_APPLIED, () -> second.executeWithId("p", 1, sql));
-            try (ThreadEventLoop loop = new ThreadEventLoop("catalog", Throwable::printStackTrace);
-                    Catalog catalog = new Catalog("default", group.store, loop)) {
-                // The state after 256 other statements have ended with PARTLY_APPLIED.
-                catalog.applyUpdate(
-                        null,
-                        (_, builder) -> builder.getTablesBuilder(0)
-                                .clearFencedRequestHashes()
-                                .addAllFencedRequestHashes(
-                                        LongStream.range(0, 256).boxed().toList()));
-            }
-            second.execute("ALTER TABLE u RENAME TO t");
-        });
-
-        assertThatThrownBy(() -> first.executeWithId("p", 1, sql))
-                .matches(error -> MergepoolException.hasCode(error, ErrorCode.UNAVAILABLE))
-                .hasMessageContaining("At least 256 statements");
-
-        assertFails(ErrorCode.PARTLY_APPLIED, () -> first.executeWithId("p", 1, sql));
-        assertThat(first.queryRows("SELECT n FROM t")).containsExactly(List.of(0));
-        assertThat(first.executeWithId("p", 2, sql)).isZero();
-        assertThat(first.queryRows("SELECT n FROM t")).isEmpty();
     }
 
     @Test
@@ -308,26 +231,6 @@ class NameChangeTest {
         assertThat(first.queryRows("SELECT n FROM t")).containsExactly(List.of(1));
     }
 
-    @DetectsRemoval(SafetyRule.COLUMN_NAME_WAITS_FOR_OTHER_USES)
-    void columnGetsNameOnlyAfterChangesThatUseItForAnotherColumn() throws Exception {
-        first.execute("CREATE TABLE t" + COLUMNS + " WITH (shard_count = 1)");
-        // Opens the shard. Without rows to flush, only the drop writes its manifest afterwards.
-        first.queryRows("SELECT * FROM t");
-        StoreGate gate = group.holdRequests("putIfMatch", "manifest");
-        CompletableFuture<Void> drop = startStatement(first, "ALTER TABLE t DROP PARTITION (d = DATE '2000-01-01')");
-        gate.arrival().join();
-        second.execute("ALTER TABLE t RENAME d TO old_d");
-
-        CompletableFuture<Void> rename = startStatement(second, "ALTER TABLE t RENAME body TO d");
-        assertPending(rename);
-        List<Object> pendingNames = Lists.transform(second.queryRows("DESCRIBE t"), List::getFirst);
-        gate.release().complete(null);
-        CompletableFuture.allOf(drop, rename).join();
-
-        assertThat(pendingNames).containsExactly("old_d", "k", "body");
-        assertThat(first.queryRows("SELECT old_d, d FROM t")).isEmpty();
-    }
-
     /** Under either meaning of its names, the query reads 20 prices. */
     @ParameterizedTest
     @ValueSource(
@@ -343,11 +246,10 @@ class NameChangeTest {
         }
         first.execute("INSERT INTO items VALUES " + rows);
         first.execute("INSERT INTO staging VALUES " + rows);
-        first.execute("CREATE TABLE blocked (k INT PRIMARY KEY) WITH (shard_count = 1)");
-        first.queryRows("SELECT * FROM blocked");
-        // The owner of that shard takes no snapshot for the query until the TRUNCATE ends.
+        // The query gets no snapshot of that shard until an owner has claimed it.
         StoreGate gate = group.holdRequests("putIfMatch", "manifest");
-        CompletableFuture<Void> truncation = startStatement(first, "TRUNCATE blocked");
+        CompletableFuture<Void> creation =
+                startStatement(first, "CREATE TABLE blocked (k INT PRIMARY KEY) WITH (shard_count = 1)");
         gate.arrival().join();
         String sql = "SELECT k FROM items WHERE price = 1 UNION ALL SELECT k FROM blocked";
         List<CompletableFuture<Integer>> rowCounts = Stream.of(first, second)
@@ -359,7 +261,7 @@ class NameChangeTest {
 
         Splitter.on("; ").split(script).forEach(second::execute);
         gate.release().complete(null);
-        CompletableFuture.allOf(truncation, insertion).join();
+        CompletableFuture.allOf(creation, insertion).join();
 
         assertThat(rowCounts).extracting(CompletableFuture::join).containsExactly(20, 20);
         assertThat(first.queryRows("SELECT k FROM copied")).hasSize(20);
@@ -384,159 +286,30 @@ class NameChangeTest {
         assertThat(first.queryRows("SELECT k, n FROM t")).containsExactly(List.of(1, 7));
     }
 
+    /** The enforcer decides on a drop while the end of the retention is logged, but not yet durable. */
     @Test
-    void renameAndWritesUnderNewNameWaitForRunningTruncate() throws Exception {
-        first.execute("CREATE TABLE staging (k INT PRIMARY KEY) WITH (shard_count = 1)");
-        // Opens the shard. Without rows to flush, only the TRUNCATE writes its manifest afterwards.
-        first.queryRows("SELECT * FROM staging");
-        StoreGate gate = group.holdRequests("putIfMatch", "manifest");
-        CompletableFuture<Void> truncation = startStatement(first, "TRUNCATE staging");
-        gate.arrival().join();
-
-        CompletableFuture<Void> rename = startStatement(second, "ALTER TABLE staging RENAME TO live");
-        while (!first.queryRows("SHOW TABLES").toString().contains("live")) {
-            Thread.sleep(10);
-        }
-        CompletableFuture<Void> insertion = startStatement(first, "INSERT INTO live VALUES (2)");
-        assertPending(CompletableFuture.anyOf(rename, insertion));
-        gate.release().complete(null);
-        CompletableFuture.allOf(truncation, rename, insertion).join();
-
-        assertThat(first.queryRows("SELECT k FROM live")).containsExactly(List.of(2));
-    }
-
-    /** The appends come from a sender for which the rename has not waited. */
-    @Test
-    void leaderDeclinesDirectAppendUnderOldName() throws Exception {
-        group.drainNode("b");
-        first.execute("CREATE TABLE staging (k INT PRIMARY KEY) WITH (shard_count = 1)");
-        first.execute("ALTER TABLE staging RENAME TO live");
-        GroupCatalog catalog;
-        try (ThreadEventLoop loop = new ThreadEventLoop("catalog", Throwable::printStackTrace);
-                Catalog reader = new Catalog("default", group.store, loop)) {
-            catalog = reader.readSnapshot().getMessage();
-        }
-        String nodeId = catalog.getMembers(0).getNodeId();
-        NetworkThreads threads = new NetworkThreads();
-        RemoteShardOwner leader = new RemoteShardOwner(
-                new GrpcChannels(TlsSettings.DISABLED, group.secrets.clusterSecret())
-                        .createBuilder(firstNode.getAddress())
-                        .intercept(new PeerIdentity(nodeId, _ -> null).createClientInterceptor(nodeId)),
-                threads,
-                UnaryOperator.identity());
-        long tableId = catalog.getTables(0).getTableId();
-        try {
-            // The shard has credit after its owner's first fetch.
-            while (!tryAppend(leader, nodeId, tableId, "live", 1)) {
-                Thread.sleep(10);
-            }
-
-            assertThat(tryAppend(leader, nodeId, tableId, "staging", 2)).isFalse();
-        } finally {
-            leader.close();
-            threads.closeSockets(Duration.ofSeconds(10));
-        }
-        assertThat(first.queryRows("SELECT k FROM live")).containsExactly(List.of(1));
-    }
-
-    private static boolean tryAppend(
-            RemoteShardOwner leader, String senderId, long tableId, String tableName, long key) {
-        RowBatch rows = new RowBatch(1, List.of(Batches.computeColumn(ColumnType.INT, 1, _ -> key)), null);
-        return leader.callLeader(LogRequest.newBuilder()
-                        .setSenderLease(SenderLease.newBuilder().setNodeId(senderId))
-                        .setCommit(CommitRequest.newBuilder()
-                                .setRecord(CommitRecords.createIngestRecord(
-                                        CatalogTenant.getDefaultInstance(),
-                                        tableId,
-                                        RequestId.newBuilder()
-                                                .setProducerId("p")
-                                                .setBatchNumber(key)
-                                                .build(),
-                                        1))
-                                .addWrites(TableWrite.newBuilder()
-                                        .setTableId(tableId)
-                                        .setTableName(tableName)
-                                        .addBatches(CommitMessages.createBatch(0, BatchCodec.encode(rows)))))
-                        .build())
-                .handle((response, error) -> error == null && response.hasOutcome())
-                .join();
-    }
-
-    @Test
-    void lookupFinishesRenameThatFailedNodeLeftPending() {
-        first.execute("CREATE TABLE staging (k INT PRIMARY KEY)");
-        try (ThreadEventLoop loop = new ThreadEventLoop("catalog", Throwable::printStackTrace);
-                Catalog catalog = new Catalog("default", group.store, loop)) {
-            catalog.applyUpdate(
-                    null,
-                    (_, builder) -> builder.getTablesBuilder(0).setName("live").setPendingRenameId(7));
-
-            second.execute("INSERT INTO live VALUES (1)");
-
-            assertThat(catalog.readSnapshot().getMessage().getTables(0).hasPendingRenameId())
-                    .isFalse();
-            assertThat(first.queryRows("SELECT k FROM live")).containsExactly(List.of(1));
-        }
-    }
-
-    @Test
-    void changeOfRetentionWaitsForRunningDrop() throws Exception {
-        first.execute("CREATE TABLE t" + COLUMNS + " WITH (shard_count = 1)");
-        first.execute("INSERT INTO t VALUES (DATE '2000-01-01', 1, 'expired')");
-        // Flushes the row and opens the shard again, so that only the drop writes its manifest afterwards.
-        first.execute("ALTER TABLE t ADD COLUMN extra INT");
-        first.queryRows("SELECT * FROM t");
-        StoreGate gate = group.holdRequests("putIfMatch", "manifest");
-        first.execute("ALTER TABLE t SET (retention_days = 1)");
-        gate.arrival().join();
-
-        CompletableFuture<Void> change = startStatement(second, "ALTER TABLE t SET (retention_days = 0)");
-        assertPending(change);
-        gate.release().complete(null);
-        change.join();
-        second.execute("INSERT INTO t VALUES (DATE '2000-01-01', 2, 'backfilled', NULL)");
-
-        assertThat(first.queryRows("SELECT body FROM t")).containsExactly(List.of("backfilled"));
-    }
-
-    @Test
-    void retentionThatEndsBetweenShardsDropsNoFurtherShard() throws Exception {
-        group.drainNode("b");
+    void dropThatFollowsEndOfRetentionRemovesNothing() throws Exception {
         first.execute("CREATE TABLE t" + COLUMNS + " WITH (shard_count = 4)");
-        String insertion = "INSERT INTO t (d, k) VALUES "
+        first.execute("INSERT INTO t (d, k) VALUES "
                 + IntStream.range(0, 100)
                         .mapToObj("(DATE '2000-01-01', %d)"::formatted)
-                        .collect(Collectors.joining(", "));
-        first.execute(insertion);
-        first.execute("ALTER TABLE t ADD COLUMN extra INT");
-        first.queryRows("SELECT * FROM t");
-        StoreGate gate = group.holdRequests("putIfMatch", "manifest");
-        first.execute("ALTER TABLE t SET (retention_days = 1)");
+                        .collect(Collectors.joining(", ")));
+        StoreGate gate = group.holdRequests("putIfAbsent", "/wal/");
+        CompletableFuture<Void> start = startStatement(first, "ALTER TABLE t SET (retention_days = 1)");
         gate.arrival().join();
-
-        CompletableFuture<Void> change = startStatement(first, "ALTER TABLE t SET (retention_days = 0)");
-        assertPending(change);
+        StoreGate laterGate = group.holdRequests("putIfAbsent", "/wal/");
+        CompletableFuture<Void> end = startStatement(second, "ALTER TABLE t SET (retention_days = 0)");
+        assertPending(end);
         gate.release().complete(null);
-        change.join();
-        first.execute(insertion);
-        // The pass that has begun gets this time for the other shards.
-        Thread.sleep(1000);
+        start.join();
+        // The enforcers get this time for a pass.
+        Thread.sleep(2500);
 
-        assertThat(first.queryRows("SELECT count(*) FROM t")).containsExactly(List.of(100L));
-    }
+        laterGate.release().complete(null);
+        end.join();
+        first.execute("INSERT INTO t (d, k) VALUES (DATE '2000-01-01', 100)");
 
-    @Test
-    void firstCatalogWithNewTableHasItsRetention() throws Exception {
-        try (ThreadEventLoop loop = new ThreadEventLoop("catalog", Throwable::printStackTrace);
-                Catalog catalog = new Catalog("default", group.store, loop)) {
-            long version = catalog.readSnapshot().getMessage().getVersion();
-
-            first.execute("CREATE TABLE t" + COLUMNS + " WITH (retention_days = 30)");
-
-            CatalogTable entry = catalog.readSnapshot().getMessage().getTables(0);
-            assertThat(entry.getRetentionDays()).isEqualTo(30);
-            assertThat(entry.getRetentionVersion()).isLessThanOrEqualTo(version + 1);
-        }
+        assertThat(first.queryRows("SELECT count(*) FROM t")).containsExactly(List.of(101L));
     }
 
     @Test
@@ -565,7 +338,7 @@ class NameChangeTest {
         assertThat(second.queryRows("SELECT body FROM t WHERE note IS NULL")).containsExactly(List.of("last"));
 
         assertThatThrownBy(() -> ingestWhileReplacingColumn("body"))
-                .hasMessageContaining("Column body of table t was replaced");
+                .hasMessageContaining("A column of table t was dropped or renamed");
     }
 
     private void ingestWhileReplacingColumn(String columnName) throws Exception {

@@ -38,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -131,7 +132,7 @@ class PausedNodeTest {
         assertThat(listTenants().getTenantsCount()).isEqualTo(2);
     }
 
-    @DetectsRemoval(SafetyRule.TABLE_CREATION_CHECKS_DROP_AT_SWAP)
+    @Test
     void delayedCreationDoesNotRestoreDroppedTable() {
         String sql = "CREATE TABLE t (k INT PRIMARY KEY)";
         StoreGate gate = group.holdRequests("paused"::equals, "putIfAbsent", "/manifest");
@@ -164,7 +165,6 @@ class PausedNodeTest {
         ShardOperations truncation = ShardOperations.newBuilder()
                 .setSenderLease(sender)
                 .setTableId(tableId)
-                .setTableName("t")
                 .setRequestId(RequestId.newBuilder().setProducerId("p"))
                 .addOperations(ShardOperation.newBuilder().setDroppedPartitions(PartitionRange.getDefaultInstance()))
                 .build();

@@ -83,6 +83,13 @@ public final class DmlExecution {
                 .setTenantName(session.tenantName())
                 .getOutcomeBuilder()
                 .setRowCount(0);
+        if (plan instanceof StatementPlan.DropPartitions drop) {
+            // The plan has resolved the name of the partition column.
+            request.getReadSetBuilder()
+                    .addTablesBuilder()
+                    .setTableId(drop.table().tableId())
+                    .setTableVersion(drop.table().version());
+        }
         try (ChangeSet changes = session.createChangeSet(statement::checkNotCancelled)) {
             return commitChanges(statement, request.getCatalogEdit().getTableId(), changes, request.build());
         }

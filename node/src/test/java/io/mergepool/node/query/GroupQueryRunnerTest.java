@@ -55,7 +55,7 @@ class GroupQueryRunnerTest {
                 1,
                 new SimpleMeterRegistry())) {
             GroupQueryRunner runner =
-                    new GroupQueryRunner(engine, new Catalog("group", new InMemoryObjectStore(), loop));
+                    new GroupQueryRunner(engine, new Catalog("group", new InMemoryObjectStore(), loop), _ -> {});
 
             assertThatThrownBy(() -> runner.executeQuery(
                             plan, new QueryOptions("acme", "", Long.MAX_VALUE, Duration.ofMinutes(1))))

@@ -13,14 +13,13 @@ import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
 import io.mergepool.node.catalog.Catalog;
-import io.mergepool.protocol.CatalogTable;
+import io.mergepool.node.catalog.TestCatalogs;
 import io.mergepool.protocol.ShardOperation;
 import io.mergepool.protocol.ShardResult;
 import io.mergepool.protocol.ShardResults;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.store.InMemoryObjectStore;
 import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Queue;
@@ -91,18 +90,9 @@ class ShardRouterTest {
     }
 
     private static TableDefinition createTable(Catalog catalog) {
-        TableSchema schema =
-                new TableSchema(List.of(new Column("id", ColumnType.BIGINT, false)), List.of(0), OptionalInt.empty());
-        CatalogTable entry = CatalogTable.newBuilder()
-                .setTableId(1)
-                .setName("items")
-                .setSchema(schema.toMessage())
-                .addAllNodeNames(Collections.nCopies(10, "absent"))
-                .build();
-        return catalog.updateCatalog((_, builder) -> builder.addTables(entry))
-                .join()
-                .listTables()
-                .getFirst()
-                .definition();
+        return TestCatalogs.createTable(
+                catalog,
+                new TableSchema(List.of(new Column("id", ColumnType.BIGINT, false)), List.of(0), OptionalInt.empty()),
+                10);
     }
 }
