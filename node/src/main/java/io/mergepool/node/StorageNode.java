@@ -113,6 +113,7 @@ final class StorageNode implements Incarnation {
     private final DeploymentIdLoader deploymentIdLoader;
     private final Peers peers;
     private final Membership membership;
+    private final CatalogLog catalogLog;
     private final CatalogReconciler catalogReconciler;
     private final FlightSqlService sql;
     private final GroupWarehouse warehouse;
@@ -210,7 +211,7 @@ final class StorageNode implements Incarnation {
                 .setAddress(address)
                 .build();
 
-        CatalogLog catalogLog = new CatalogLog(catalog, host);
+        catalogLog = new CatalogLog(catalog, host);
         catalogReconciler = new CatalogReconciler(catalog, catalogLog, peers, host);
         membership = new Membership(self, catalog, peers, host);
         Tenants tenants = new Tenants(catalog, peers, catalogLog, catalogReconciler);
@@ -422,6 +423,10 @@ final class StorageNode implements Incarnation {
 
     private static ThreadFactory createThreadFactory(String name) {
         return Thread.ofPlatform().name(name + "-", 0).daemon().factory();
+    }
+
+    CatalogLog getCatalogLog() {
+        return catalogLog;
     }
 
     GroupWarehouse getWarehouse() {

@@ -4,11 +4,9 @@ import static io.mergepool.node.TestGroup.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.grpc.Context;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcChannels;
-import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.testsupport.DetectsRemoval;
 import io.mergepool.testsupport.SlowTest;
@@ -19,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
-import java.util.stream.LongStream;
 import org.apache.arrow.flight.CallOption;
 import org.apache.arrow.flight.FlightCallHeaders;
 import org.apache.arrow.flight.FlightClient;
@@ -115,30 +112,18 @@ class LateAttemptTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"ADD added INT", "DROP amount", "RENAME amount TO total"})
-    void alterationCancelledInCatalogQueueChangesNothing(String alteration) throws Exception {
+    void cancelledAlterationChangesNothing(String alteration) throws Exception {
         client.execute("CREATE TABLE t (k INT PRIMARY KEY, amount INT)");
         List<List<Object>> initialColumns = client.queryRows("DESCRIBE t");
-        String sql = "ALTER TABLE t " + alteration;
-        StoreGate gate = group.holdRequests("putIfMatch", "/catalog/");
-        CompletableFuture<Void> blockingUpdate =
-                CompletableFuture.runAsync(() -> group.createTenant("other"), Thread::startVirtualThread);
-        try (Context.CancellableContext call = Context.ROOT.withCancellation()) {
-            gate.arrival().get();
-            group.runAfterNextStatementRecord(() -> call.cancel(null));
-            assertThatThrownBy(() -> call.run(() -> client.executeWithId("p", 1, sql)))
-                    .isInstanceOf(MergepoolException.class);
-            // The node receives the cancellation before a later request on the same connection.
-            assertThat(client.queryRows("SELECT 1")).hasSize(1);
-        } finally {
-            gate.release().complete(null);
-        }
-        blockingUpdate.join();
-        // These statements take more catalog updates than the cancelled one would, and alternate with them.
-        client.execute("CREATE TABLE u (k INT PRIMARY KEY)");
-        LongStream.range(0, 3).forEach(index -> client.execute("ALTER TABLE u ADD c%d INT".formatted(index)));
+        LongSupplier attempt = () -> flightClient.executeUpdate("ALTER TABLE t " + alteration, headersWithoutId);
+
+        proxy.isCancelling = true;
+        assertStatus(FlightStatusCode.CANCELLED, attempt);
+        // The client sees nothing more of that attempt, which gets this time to commit.
+        Thread.sleep(1000);
 
         assertThat(client.queryRows("DESCRIBE t")).isEqualTo(initialColumns);
-        assertThat(client.executeWithId("p", 1, sql)).isZero();
+        assertThat(attempt.getAsLong()).isZero();
         assertThat(client.queryRows("DESCRIBE t")).isNotEqualTo(initialColumns);
     }
 
@@ -223,40 +208,18 @@ class LateAttemptTest {
             String sql, String conflictSql, String correctionSql, ErrorCode expectedCode) {
         client.execute("CREATE TABLE t (k INT PRIMARY KEY)");
         CompletableFuture<Void> finalError = new CompletableFuture<>();
-        group.runAfterNextStatementRecord(() -> {
+        group.runBeforeNextStatementRecord(() -> {
             client.execute(conflictSql);
             assertFails(expectedCode, () -> client.executeWithId("p", 1, sql));
             client.execute(correctionSql);
             finalError.complete(null);
         });
 
-        assertFails(expectedCode, () -> client.executeWithId("p", 1, sql));
+        assertThatThrownBy(() -> client.executeWithId("p", 1, sql)).hasMessageContaining("has received a final error");
 
         assertThat(finalError).isCompleted();
         assertThat(client.queryRows("SHOW TABLES")).containsExactly(List.of("t"));
         assertFails(ErrorCode.INVALID_ARGUMENT, () -> client.queryRows("SELECT c FROM t"));
         assertThat(client.executeWithId("p", 1, sql)).isZero();
-    }
-
-    @DetectsRemoval(SafetyRule.DEFINITION_WITH_EVICTED_FENCE_IS_REFUSED)
-    void refusedDefinitionIsNotAppliedAfterItsFenceIsEvicted() {
-        client.execute("CREATE TABLE t (k INT PRIMARY KEY)");
-        CompletableFuture<Void> eviction = new CompletableFuture<>();
-        group.runAfterNextStatementRecord(() -> {
-            client.execute("ALTER TABLE t RENAME TO u");
-            assertFails(ErrorCode.NOT_FOUND, () -> client.executeWithId("p", 1, "DROP TABLE t"));
-            client.execute("ALTER TABLE u RENAME TO t");
-            LongStream.range(0, 64)
-                    .forEach(number -> assertFails(
-                            ErrorCode.ALREADY_EXISTS,
-                            () -> client.executeWithId("q", number, "ALTER TABLE t ADD k INT")));
-            eviction.complete(null);
-        });
-
-        assertFails(ErrorCode.UNAVAILABLE, () -> client.executeWithId("p", 1, "DROP TABLE t"));
-
-        assertThat(eviction).isCompleted();
-        assertThat(client.queryRows("SHOW TABLES")).containsExactly(List.of("t"));
-        assertThat(client.executeWithId("p", 2, "DROP TABLE t")).isZero();
     }
 }

@@ -73,9 +73,6 @@ public interface ShardHost {
     /** Stores in this node's lease whether it is draining. It is advice to placement and moves no shard. */
     CompletableFuture<Void> setDraining(boolean isDraining);
 
-    /** Publishes {@code version} as {@link NodeMember#confirmedCatalogVersion} with the next renewal, unless it is older. */
-    void confirmCatalogVersion(long version);
-
     /** Returns the shards that are being served. */
     Set<ShardId> getOwnedShards();
 

@@ -230,11 +230,6 @@ public final class StorageShardHost implements ShardHost {
         return callAsync(() -> shards.lease.setDraining(isDraining || isStopping));
     }
 
-    @Override
-    public void confirmCatalogVersion(long version) {
-        context.executeOnLoop(() -> shards.lease.confirmCatalogVersion(version));
-    }
-
     /** Returns the tables of the shards that are open. Thread-safe. */
     public List<ShardTable> listTables() {
         return shards.listTables();

@@ -129,6 +129,7 @@ final class MetadataQueries {
         List<List<?>> rows = new ArrayList<>();
         if ((!request.hasCatalog() || Identifiers.isSameName(request.getCatalog(), CATALOG))
                 && (!request.hasDbSchema() || Identifiers.isSameName(request.getDbSchema(), SCHEMA))) {
+            var _ = session.warehouse().readCatalogVersion();
             session.warehouse()
                     .findTable(session.tenantName(), request.getTable())
                     .ifPresent(table -> {

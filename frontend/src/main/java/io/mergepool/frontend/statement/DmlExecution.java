@@ -14,6 +14,7 @@ import io.mergepool.query.ReadTracker;
 import io.mergepool.query.RecordChangeSet;
 import io.mergepool.query.RunningStatement;
 import io.mergepool.query.Session;
+import io.mergepool.query.TableDefinition;
 import io.mergepool.sql.plan.StatementPlan;
 import java.time.Duration;
 import java.util.List;
@@ -127,6 +128,9 @@ public final class DmlExecution {
             if (rowCount == 0) {
                 // The statement takes effect at its snapshot, like a query.
                 releasePriority(policy);
+                if (!reads.hasReads()) {
+                    checkTable(plan.table());
+                }
                 if (attempt == null) {
                     return request.getRecord().getOutcome();
                 }
@@ -147,6 +151,20 @@ public final class DmlExecution {
                         ? changes.commitChanges(null, request)
                         : attempt.commitStatement(tableId, changes, request))
                 .join();
+    }
+
+    /** Neither an owner nor the leader checks the table of a statement that reads and writes nothing. */
+    private void checkTable(TableDefinition table) {
+        var _ = session.warehouse().readCatalogVersion();
+        if (session.warehouse()
+                .findTable(table.tenantName(), table.name())
+                .filter(current -> current.version() == table.version())
+                .isEmpty()) {
+            throw new MergepoolException(
+                    ErrorCode.NOT_FOUND,
+                    ErrorReason.STALE_CATALOG,
+                    "Table %s was changed during the statement".formatted(table.name()));
+        }
     }
 
     /** The result is not awaited, because the priority expires anyway. */

@@ -7,6 +7,8 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.protobuf.UnsafeByteOperations;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.common.TenantSemaphore;
 import io.mergepool.format.Column;
 import io.mergepool.format.batch.BatchIterator;
@@ -93,8 +95,8 @@ public final class StatementCache {
                         session,
                         () -> Replanning.planWithCurrentCatalog(
                                 session,
-                                () -> StatementPlanner.describeStatement(
-                                        statement, new SessionCatalog(session), parameters))));
+                                catalog -> StatementPlanner.describeStatement(statement, catalog, parameters),
+                                (_, _) -> true)));
     }
 
     private StatementPlan planStatement(
@@ -105,8 +107,8 @@ public final class StatementCache {
                 sql,
                 () -> Replanning.planWithCurrentCatalog(
                         session,
-                        () -> StatementPlanner.planStatement(
-                                statement, new SessionCatalog(session), parameterRows, time)));
+                        catalog -> StatementPlanner.planStatement(statement, catalog, parameterRows, time),
+                        Replanning::checksTables));
     }
 
     private StatementPlan.Query planQuery(Session session, String sql, @Nullable Object[] parameters) {
@@ -114,8 +116,18 @@ public final class StatementCache {
         SessionCatalog catalog = new SessionCatalog(session);
         Optional<QueryTemplate> template = templates.getIfPresent(key);
         if (template != null && template.isPresent() && template.get().isCurrent(catalog)) {
-            return runPlanningStep(
-                    session, sql, () -> template.get().planQuery(catalog, parameters, readCurrentTime()));
+            try {
+                StatementPlan.Query plan = runPlanningStep(
+                        session, sql, () -> template.get().planQuery(catalog, parameters, readCurrentTime()));
+                if (Replanning.checksTables(plan, catalog.getTableIds())) {
+                    return plan;
+                }
+            } catch (MergepoolException error) {
+                // Full planning fails likewise, unless the catalog is outdated.
+                if (error.getCode() != ErrorCode.INVALID_ARGUMENT) {
+                    throw error;
+                }
+            }
         }
         StatementPlan.Query plan = (StatementPlan.Query)
                 planStatement(session, sql, Collections.singletonList(parameters), readCurrentTime());

@@ -95,6 +95,7 @@ public final class AdminAuthorization implements ServerInterceptor {
         TenantCredential credential;
         try {
             credential = tenants.authenticateTenant(token);
+            tenants.confirmToken(credential);
         } catch (MergepoolException error) {
             return GrpcErrors.refuseCall(call, error);
         }

@@ -18,7 +18,6 @@ import io.mergepool.query.value.ColumnNames;
 import io.mergepool.shard.catalog.CatalogPreconditions;
 import io.mergepool.shard.catalog.StreamCatalog;
 import io.mergepool.shard.catalog.TableColumns;
-import io.mergepool.shard.catalog.TenantSnapshot;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +44,7 @@ public final class CatalogSnapshot {
     private final BrokenLinks brokenLinks;
     private final Map<ByteString, TenantCredential> credentialsByTokenHash = new HashMap<>();
     private final Map<String, CatalogTenant> tenantsByName = new HashMap<>();
+    private final Map<String, TenantCatalog> tenantCatalogsByName = new HashMap<>();
     private final Map<Long, Table> tablesById = new HashMap<>();
     private final Map<TableName, Table> tablesByName = new HashMap<>();
     private final Map<String, GroupMember> membersByName = new HashMap<>();
@@ -67,7 +67,11 @@ public final class CatalogSnapshot {
         for (CatalogTenant tenant : message.getTenantsList()) {
             String tenantName = tenant.getPolicy().getTenantName();
             tenantsByName.put(tenantName, tenant);
-            findTenantCatalog(tenantName).ifPresent(logged -> indexTenant(logged, previousTables));
+            streamsByIndex
+                    .getOrDefault(tenant.getHomeStreamIndex(), StreamCatalog.EMPTY)
+                    .findTenant(tenantName, tenant.getTenantId())
+                    .filter(_ -> !tenant.getIsDeleting())
+                    .ifPresent(logged -> indexTenant(logged.getMessage(), previousTables));
         }
         message.getTablesList().forEach(placement -> placementsByTableId.put(placement.getTableId(), placement));
         message.getMembersList().forEach(member -> membersByName.put(member.getNodeName(), member));
@@ -75,6 +79,7 @@ public final class CatalogSnapshot {
 
     private void indexTenant(TenantCatalog tenant, Map<Long, Table> previousTables) {
         String tenantName = tenant.getTenantName();
+        tenantCatalogsByName.put(tenantName, tenant);
         credentialsByTokenHash.put(
                 tenant.getTokenHash(), new TenantCredential(tenantName, tenant.getTenantId(), tenant.getTokenHash()));
         for (TenantTable entry : tenant.getTablesList()) {
@@ -209,12 +214,12 @@ public final class CatalogSnapshot {
 
     /** Returns nothing for a tenant that is being deleted, or that this node's replica of its home stream lacks. */
     public Optional<TenantCatalog> findTenantCatalog(String tenantName) {
-        return findTenant(tenantName)
-                .filter(tenant -> !tenant.getIsDeleting())
-                .flatMap(tenant -> streamsByIndex
-                        .getOrDefault(tenant.getHomeStreamIndex(), StreamCatalog.EMPTY)
-                        .findTenant(tenantName, tenant.getTenantId()))
-                .map(TenantSnapshot::getMessage);
+        return Optional.ofNullable(tenantCatalogsByName.get(tenantName));
+    }
+
+    /** Returns 0 where {@link #findTenantCatalog} returns nothing. */
+    public long getCatalogVersion(String tenantName) {
+        return findTenantCatalog(tenantName).map(TenantCatalog::getVersion).orElse(0L);
     }
 
     public List<Integer> listHomeStreams() {

@@ -81,6 +81,11 @@ public final class Tenants {
         credential.checkToken(catalog.getSnapshot());
     }
 
+    /** Throws UNAUTHENTICATED if {@code credential} was revoked before this call. For a call that neither reads rows nor commits. */
+    public void confirmToken(TenantCredential credential) {
+        credential.checkToken(log.readTenant(credential.tenantName()));
+    }
+
     /** Does nothing if the tenant exists with {@code tokenHash}. */
     public void createTenant(TenantUpdate update, ByteString tokenHash) {
         String tenantName = Names.checkName("tenant", update.getTenantName());

@@ -192,7 +192,9 @@ public final class GroupQueryCluster implements QueryCluster {
         CatalogSnapshot snapshot = catalog.getSnapshot();
         scans.forEach(scan ->
                 snapshot.checkDefinition(scan.table().tableId(), scan.table().version()));
-        return scans.stream().mapToLong(scan -> scan.table().version()).max().orElse(0);
+        return scans.isEmpty()
+                ? 0
+                : snapshot.getCatalogVersion(scans.iterator().next().table().tenantName());
     }
 
     @Override
@@ -201,10 +203,14 @@ public final class GroupQueryCluster implements QueryCluster {
         if (shards.stream()
                 .anyMatch(shard -> snapshot.findTable(shard.getTableId())
                         .filter(table -> table.entry().getDefinitionVersion() <= catalogVersion)
+                        .flatMap(table ->
+                                snapshot.findTenantCatalog(table.definition().tenantName()))
+                        .filter(tenant -> tenant.getTokenVersion() <= catalogVersion)
                         .isEmpty())) {
             // The coordinator repeats the query after this error, and so checks its names again.
             throw new MergepoolException(
-                    ErrorCode.NOT_OWNER, "A table of the query was altered after catalog_version=" + catalogVersion);
+                    ErrorCode.NOT_OWNER,
+                    "A table of the query or its tenant's token was changed after catalog_version=" + catalogVersion);
         }
     }
 

@@ -157,9 +157,7 @@ public final class BatchRouter {
         caller.checkToken(snapshot);
         CatalogPrecondition.Builder precondition = CatalogPrecondition.newBuilder()
                 .setTokenHash(caller.tokenHash())
-                .setCatalogVersion(snapshot.findTenantCatalog(caller.tenantName())
-                        .orElseThrow()
-                        .getVersion());
+                .setCatalogVersion(snapshot.getCatalogVersion(caller.tenantName()));
         tables.forEach(snapshot::checkNames);
         List<TableRead> reads = request.getReadSet().getTablesList();
         reads.forEach(read -> snapshot.checkDefinition(read.getTableId(), read.getTableVersion()));

@@ -22,7 +22,6 @@ import io.mergepool.protocol.IndexQuery;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardOperation;
 import io.mergepool.protocol.ShardResult;
-import io.mergepool.protocol.TenantCatalog;
 import io.mergepool.query.ChangeSet;
 import io.mergepool.query.Session;
 import io.mergepool.query.ShardOutcome;
@@ -132,18 +131,12 @@ public final class GroupWarehouse implements Warehouse {
 
     @Override
     public long getCatalogVersion() {
-        return getCatalogVersion(catalog.getSnapshot());
+        return catalog.getSnapshot().getCatalogVersion(caller.tenantName());
     }
 
     @Override
     public long readCatalogVersion() {
-        return checkLookup(getCatalogVersion(tables.readTenant(caller.tenantName())));
-    }
-
-    private long getCatalogVersion(CatalogSnapshot snapshot) {
-        return snapshot.findTenantCatalog(caller.tenantName())
-                .map(TenantCatalog::getVersion)
-                .orElse(0L);
+        return checkLookup(tables.readTenant(caller.tenantName()).getCatalogVersion(caller.tenantName()));
     }
 
     @Override

@@ -31,13 +31,13 @@ public interface QueryCluster {
     long countLiveRows(ShardId shard);
 
     /**
-     * Throws NOT_FOUND if a table or column that {@code scans} read has lost the name under which it was planned.
+     * Throws STALE_CATALOG if a table of {@code scans} was dropped, renamed or altered after its planning.
      *
      * @return the version of the catalog that was checked
      */
     long checkNames(Collection<PlanNode.Scan> scans);
 
-    /** Call after taking snapshots of {@code shards}. Throws NOT_OWNER if their tables' names have changed after {@code catalogVersion}. */
+    /** Call after taking snapshots of {@code shards}. Throws NOT_OWNER if their tables or their tenant's token have changed after {@code catalogVersion}. */
     void checkNamesUnchanged(List<ShardId> shards, long catalogVersion);
 
     /** Does not block. Queries that move many rows have a link of their own, so that they do not delay lookups. */

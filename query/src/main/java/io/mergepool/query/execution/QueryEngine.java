@@ -28,6 +28,7 @@ import io.mergepool.query.exchange.QueryLink;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.plan.TableStatistics;
+import io.mergepool.query.scan.ScanPlan;
 import io.mergepool.query.task.TaskGroup;
 import io.mergepool.query.task.TaskScheduler;
 import io.mergepool.storage.scan.ColumnPageCache;
@@ -244,6 +245,9 @@ public final class QueryEngine implements AutoCloseable {
             if (statement != null) {
                 statement.checkNotCancelled();
             }
+            if (scanPlans.getScans().stream().map(scanPlans::getPlan).anyMatch(ScanPlan::isEmpty)) {
+                checkCurrentNames(scanPlans.getScans(), tasks);
+            }
             if (nodes.size() > 1) {
                 message.setPlan(PlanEncoder.encodePlan(plan));
             }
@@ -288,6 +292,15 @@ public final class QueryEngine implements AutoCloseable {
                 ? start.get()
                 : (isBulk ? bulkQueryPermits : costlyLookupPermits)
                         .callWithPermits(options.tenantName(), 1, tasks::awaitFuture, start));
+    }
+
+    /** No owner checks the table of a scan that reads no shard. Reading a position updates this node's catalog. */
+    private void checkCurrentNames(Set<PlanNode.Scan> scans, TaskGroup tasks) {
+        CompletableFuture<Long> position =
+                cluster.readCommitPosition(scans.iterator().next().table());
+        tasks.awaitFuture(position);
+        var _ = position.join();
+        var _ = cluster.checkNames(scans);
     }
 
     /** Blocks for the leader's position. Without one the owners negotiate it, since they may still reach a leader. */

@@ -282,7 +282,6 @@ public final class GroupLeases {
                                 * context.configuration
                                         .lease()
                                         .renewalInterval()
-                                        .toNanos(),
-                lease.getNode().getConfirmedCatalogVersion());
+                                        .toNanos());
     }
 }

@@ -58,13 +58,6 @@ public final class NodeLease {
         return lease.storeNodeState(state.setIsDraining(isDraining).build(), true);
     }
 
-    public void confirmCatalogVersion(long version) {
-        if (version > state.getConfirmedCatalogVersion()) {
-            var _ = lease.storeNodeState(
-                    state.setConfirmedCatalogVersion(version).build(), false);
-        }
-    }
-
     /** A shard that this node released several times may be listed once for each release. */
     CompletableFuture<Void> addDrainingShard(ShardId shard) {
         return lease.storeNodeState(state.addDrainingShards(shard).build(), true);

@@ -6,12 +6,5 @@ package io.mergepool.shard.ownership;
  *
  * @param nodeId what a manifest's owner_id refers to
  * @param isOverdue whether the lease has missed a renewal
- * @param confirmedCatalogVersion the node no longer acts on an earlier catalog
  */
-public record NodeMember(
-        String nodeId,
-        String nodeName,
-        String address,
-        boolean isDraining,
-        boolean isOverdue,
-        long confirmedCatalogVersion) {}
+public record NodeMember(String nodeId, String nodeName, String address, boolean isDraining, boolean isOverdue) {}
