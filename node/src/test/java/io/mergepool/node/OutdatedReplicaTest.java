@@ -17,8 +17,13 @@ import io.mergepool.sql.parse.SqlParser;
 import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
+import org.apache.arrow.vector.BigIntVector;
+import org.apache.arrow.vector.VarCharVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.util.Text;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -124,8 +129,12 @@ class OutdatedReplicaTest {
     void ingestWritesToTableThatHasTheName() throws Exception {
         swapTables();
 
-        try (OpenIngest ingest = new OpenIngest(staleNode, token, "t")) {
-            ingest.finishIngest();
+        try (VectorSchemaRoot rows = VectorSchemaRoot.of(
+                new BigIntVector("k", client.getAllocator()), new VarCharVector("body", client.getAllocator()))) {
+            ((BigIntVector) rows.getVector(0)).setSafe(0, 2);
+            ((VarCharVector) rows.getVector(1)).setSafe(0, new Text("ingested"));
+            rows.setRowCount(1);
+            staleClient.withRetryTimeout(Duration.ofSeconds(30)).ingest("t", rows);
         }
 
         assertThat(client.queryRows("SELECT body FROM t WHERE k < 100")).containsExactly(List.of("ingested"));

@@ -319,12 +319,13 @@ class RetriesTest {
     @Test
     void stalledAttemptLeavesARecreatedTableAlone() {
         group.runBeforeNextStatementRecord(() -> {
+            second.executeWithId("p", 1, "TRUNCATE t");
             second.execute("DROP TABLE t");
             second.execute("CREATE TABLE t (k BIGINT PRIMARY KEY, n INT)");
             second.execute("INSERT INTO t VALUES (1, 1)");
         });
 
-        assertFails(ErrorCode.NOT_FOUND, () -> first.executeWithId("p", 1, "TRUNCATE t"));
+        assertThat(first.executeWithId("p", 1, "TRUNCATE t")).isZero();
         assertTotals(1, 1);
     }
 

@@ -19,6 +19,7 @@ import io.mergepool.format.vector.LongVector;
 import io.mergepool.frontend.arrow.ArrowStreamDecoder;
 import io.mergepool.frontend.statement.IngestWriter;
 import io.mergepool.frontend.statement.ProducerPool;
+import io.mergepool.frontend.statement.Replanning;
 import io.mergepool.frontend.statement.WriteAttempt;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
@@ -286,6 +287,23 @@ final class IngestHandler implements PutHandler {
     @Override
     public Throwable describeFailure(Throwable error) {
         return writer.describeFailure(error);
+    }
+
+    /** The rows may be valid for a later definition of the table than the one in this node's replica. */
+    @Override
+    public CompletableFuture<Throwable> confirmFailure(Throwable error) {
+        if (!MergepoolException.hasCode(error, ErrorCode.INVALID_ARGUMENT)) {
+            return CompletableFuture.completedFuture(error);
+        }
+        return CompletableFuture.supplyAsync(
+                        () -> Replanning.isDefinitionCurrent(session, table)
+                                ? error
+                                : new MergepoolException(
+                                        ErrorCode.UNAVAILABLE,
+                                        "Table %s was changed during the ingest; repeat it".formatted(table.name()),
+                                        error),
+                        Thread::startVirtualThread)
+                .exceptionally(readError -> readError);
     }
 
     @Override

@@ -20,6 +20,11 @@ interface PutHandler extends AutoCloseable {
         return error;
     }
 
+    /** Completes with the error that the client is to receive for {@code error}. Does not block. */
+    default CompletableFuture<Throwable> confirmFailure(Throwable error) {
+        return CompletableFuture.completedFuture(error);
+    }
+
     @Override
     default void close() {}
 }

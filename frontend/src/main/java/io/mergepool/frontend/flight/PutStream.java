@@ -139,10 +139,15 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
 
     private void failRequest(Throwable error) {
         endInput();
-        if (handler != null) {
-            handler.close();
+        if (handler == null) {
+            sendFailure(error);
+            return;
         }
-        Throwable failure = handler == null ? error : handler.describeFailure(error);
+        handler.close();
+        var _ = handler.confirmFailure(handler.describeFailure(error)).thenAccept(this::sendFailure);
+    }
+
+    private void sendFailure(Throwable failure) {
         if (ingestAttempt == null || !WriteAttempt.endsOtherAttempts(GrpcErrors.toMergepoolException(failure))) {
             FlightRequestHandler.sendError(responses, failure);
             return;

@@ -155,11 +155,7 @@ public final class DmlExecution {
 
     /** Neither an owner nor the leader checks the table of a statement that reads and writes nothing. */
     private void checkTable(TableDefinition table) {
-        var _ = session.warehouse().readCatalogVersion();
-        if (session.warehouse()
-                .findTable(table.tenantName(), table.name())
-                .filter(current -> current.version() == table.version())
-                .isEmpty()) {
+        if (!Replanning.isDefinitionCurrent(session, table)) {
             throw new MergepoolException(
                     ErrorCode.NOT_FOUND,
                     ErrorReason.STALE_CATALOG,

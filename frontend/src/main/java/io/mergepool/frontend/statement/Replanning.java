@@ -7,6 +7,7 @@ import io.mergepool.common.ErrorReason;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.query.Session;
+import io.mergepool.query.TableDefinition;
 import io.mergepool.query.plan.PlanNode;
 import io.mergepool.sql.bind.Catalog;
 import io.mergepool.sql.plan.StatementPlan;
@@ -17,7 +18,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Hides from clients that statements are planned with a replica of the catalog, which may lack the latest edits. */
-final class Replanning {
+public final class Replanning {
     private Replanning() {}
 
     /**
@@ -66,6 +67,15 @@ final class Replanning {
                 removeScannedTables(input, tableIds, visitedNodes);
             }
         }
+    }
+
+    /** Returns whether the name of {@code table} has that definition in the current catalog. Blocks. */
+    public static boolean isDefinitionCurrent(Session session, TableDefinition table) {
+        var _ = session.warehouse().readCatalogVersion();
+        return session.warehouse()
+                .findTable(table.tenantName(), table.name())
+                .filter(current -> current.version() == table.version())
+                .isPresent();
     }
 
     /** Repeats {@code planAndRun} while it fails with STALE_CATALOG, after which the replica has the edit that caused the error. */
