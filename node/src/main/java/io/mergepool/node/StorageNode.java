@@ -16,7 +16,6 @@ import io.mergepool.frontend.FlightSqlService;
 import io.mergepool.frontend.flight.RowCountTickets;
 import io.mergepool.frontend.statement.StatementStore;
 import io.mergepool.memory.MemoryManager;
-import io.mergepool.node.LateRecordEraser.TenantIdentity;
 import io.mergepool.node.admin.AdminAuthorization;
 import io.mergepool.node.admin.AdminGrpcService;
 import io.mergepool.node.admin.TableMaintenance;
@@ -120,7 +119,7 @@ final class StorageNode implements Incarnation {
     private final PeerGrpcService peerService;
     private final QueryEngine queryEngine;
     private final QueryGrpcService queryService;
-    private final LateRecordEraser lateRecordEraser;
+
     private final Server server;
     private final PostgresServer postgres;
     private final Optional<InetSocketAddress> postgresAddress;
@@ -128,7 +127,7 @@ final class StorageNode implements Incarnation {
     private volatile boolean isStopping;
 
     /**
-     * @param earlierTenants the previous incarnation's {@link #listPendingTenants}
+     *
      * @param fatalErrorHandler receives a broken invariant, after which the node must not continue
      */
     StorageNode(
@@ -138,7 +137,6 @@ final class StorageNode implements Incarnation {
             CacheEraser cacheEraser,
             MemoryManager memory,
             MeterRegistry registry,
-            Set<TenantIdentity> earlierTenants,
             Consumer<Throwable> fatalErrorHandler)
             throws IOException {
         InetSocketAddress bindAddress = resolvePort(settings.listener().getServiceAddress(settings.tls()));
@@ -239,9 +237,6 @@ final class StorageNode implements Incarnation {
         queryService = new QueryGrpcService(queryEngine);
         StatementStore statements = new StatementStore(store, BucketLayout.getStatementPrefix(settings.groupName()));
         new StatementSweeper(statements, host, controlLoop, backgroundThreads).scheduleSweep();
-        lateRecordEraser = new LateRecordEraser(() -> catalog.readSnapshot().getMessage(), statements, earlierTenants);
-        catalog.addChangeListener(
-                snapshot -> lateRecordEraser.handleCatalogChange(snapshot.getMessage(), host.isLeaseValid()));
         new RetentionEnforcer(catalog, peers, host, catalogLog, store.getHealth(), controlLoop, backgroundThreads)
                 .schedulePass();
         catalog.addChangeListener(snapshot -> cacheEraser.handleCatalogChange(snapshot.getMessage()));
@@ -311,17 +306,12 @@ final class StorageNode implements Incarnation {
                 Futures.awaitResult(deploymentIdLoader.loadId(), STARTUP_TIMEOUT, "read the deployment id"));
         // Joining may have replaced the group id.
         jobQueue.start();
-        lateRecordEraser.schedulePasses(controlLoop, backgroundThreads);
+
         LOGGER.info("Joined the group: node_id={} address={}", host.getNodeId(), address);
     }
 
     boolean isReady() {
         return !isStopping && membership.isReady() && !host.getTermination().isDone();
-    }
-
-    /** Returns the tenants whose statement records this process may store after their deletion. */
-    Set<TenantIdentity> listPendingTenants() {
-        return lateRecordEraser.listPendingTenants();
     }
 
     int getPostgresPort() {

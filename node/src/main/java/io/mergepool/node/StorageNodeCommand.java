@@ -8,7 +8,6 @@ import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.common.ThreadScheduling;
 import io.mergepool.frontend.SqlOptions;
 import io.mergepool.memory.MemoryManager;
-import io.mergepool.node.LateRecordEraser.TenantIdentity;
 import io.mergepool.shard.ShardHostConfiguration;
 import io.mergepool.shard.wal.LogConfiguration;
 import io.mergepool.shard.write.BacklogBound;
@@ -19,12 +18,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -159,7 +154,6 @@ public final class StorageNodeCommand implements Callable<Integer> {
             CacheEraser cacheEraser = new CacheEraser(fileCache, eraserLoop);
             fileCache.registerMetrics(status.getRegistry());
             store.checkAndMonitor(status, signal);
-            AtomicReference<Supplier<Set<TenantIdentity>>> pendingTenants = new AtomicReference<>(Set::of);
             IncarnationLoop.Factory factory = IncarnationLoop.createFactory(
                     MemoryManager::createForProcess, status.getRegistry(), (memory, registry) -> {
                         fileCache.registerMemory(memory);
@@ -170,9 +164,7 @@ public final class StorageNodeCommand implements Callable<Integer> {
                                 cacheEraser,
                                 memory,
                                 registry,
-                                Objects.requireNonNull(pendingTenants.get()).get(),
                                 StorageNodeCommand::haltProcess);
-                        pendingTenants.set(node::listPendingTenants);
                         status.setReadinessCheck(node::isReady);
                         return node;
                     });

@@ -155,7 +155,7 @@ class NameChangeTest {
             [[1, 1, null]]                  | UPDATE t SET n = (SELECT count(*) FROM t u WHERE coalesce(u.c, 0) = 0)
             [[1, 0, null], [2, 2, 2]]       | INSERT INTO t VALUES (2, 2, (SELECT 2))
             [[1, 0, null], [2, null, 2]]    | INSERT INTO t (k, c) VALUES (2, (SELECT 2))
-            [[1, 0, null], [2, null, null]] | INSERT INTO t (k, n) SELECT k + 1, c FROM t
+            [[1, 0, null], [2, null, null]] | INSERT INTO t SELECT k + 1, c, c FROM t
             """)
     void statementIsPlannedAgainAfterUsedColumnIsReplaced(String expectedRows, String sql) {
         first.execute("CREATE TABLE t (k INT PRIMARY KEY, n INT, c INT NOT NULL)");

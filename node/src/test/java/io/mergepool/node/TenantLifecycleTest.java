@@ -4,7 +4,6 @@ import static io.mergepool.node.TestGroup.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.Maps;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.client.QueryResult;
 import io.mergepool.client.TenantChanges;
@@ -19,13 +18,9 @@ import io.mergepool.protocol.TenantReference;
 import io.mergepool.protocol.TenantUpdate;
 import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -139,42 +134,26 @@ class TenantLifecycleTest {
         }
     }
 
-    @Test
-    void deletionWaitsForRunningStatementAndRemovesItsRecord() {
-        StoreGate gate = group.holdRequests("putIfAbsent", "/tenant-shop/");
-        CompletableFuture<Void> statement = CompletableFuture.runAsync(
-                () -> client.executeWithId("p", 2, "TRUNCATE t"), Thread::startVirtualThread);
-        gate.arrival().join();
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "TRUNCATE t",
+                "DROP TABLE t",
+                "CREATE TABLE u (k INT PRIMARY KEY)",
+                "INSERT INTO t (k) VALUES (2)"
+            })
+    void runningStatementOfDeletedTenantDoesNotReachSuccessor(String sql) {
+        CompletableFuture<MergepoolClient> successor = new CompletableFuture<>();
+        group.runBeforeNextStatementRecord(() -> {
+            deleteTenant();
+            successor.complete(createSuccessor());
+            successor.join().execute("INSERT INTO t (k) VALUES (1)");
+        });
 
-        CompletableFuture<Void> deletion = CompletableFuture.runAsync(this::deleteTenant, Thread::startVirtualThread);
-        assertThatThrownBy(() -> deletion.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
-        gate.release().complete(null);
-        deletion.join();
-        statement.exceptionally(_ -> null).join();
+        assertFails(ErrorCode.UNAUTHENTICATED, () -> client.executeWithId("p", 2, sql));
 
-        assertThat(group.listKeys()).noneMatch(key -> key.contains("tenant-shop"));
-    }
-
-    @Test
-    void rejoinedNodeRemovesRecordThatItStoredAfterDeletion() throws Exception {
-        StoreGate gate = group.holdRequests("b"::equals, "putIfAbsent", "/tenant-shop/");
-        CompletableFuture<Void> statement = CompletableFuture.runAsync(
-                () -> client.executeWithId("p", 2, "TRUNCATE t"), Thread::startVirtualThread);
-        gate.arrival().join();
-        node.close();
-        deleteTenant();
-        group.connect(adminNode, group.createTenant("shop")).executeWithId("p", 1, CREATE_SQL);
-        List<String> successorKeys = listStatementKeys();
-        gate.release().complete(null);
-        statement.exceptionally(_ -> null).join();
-        assertThat(listStatementKeys()).hasSizeGreaterThan(successorKeys.size());
-
-        group.rejoinNode("b", node);
-
-        while (!successorKeys.containsAll(listStatementKeys())) {
-            Thread.sleep(10);
-        }
-        assertThat(listStatementKeys()).isNotEmpty().isEqualTo(successorKeys);
+        assertThat(successor.join().queryRows("SHOW TABLES")).containsExactly(List.of("t"));
+        assertThat(successor.join().queryRows("SELECT k FROM t")).containsExactly(List.of(1));
     }
 
     @ParameterizedTest
@@ -194,12 +173,6 @@ class TenantLifecycleTest {
         }
     }
 
-    private List<String> listStatementKeys() {
-        return group.listKeys().stream()
-                .filter(key -> key.contains("/tenant-shop/"))
-                .toList();
-    }
-
     @Test
     void interruptedDeletionKeepsNameUntilItIsRepeated() {
         group.holdRequests("list", "/tenant-shop/")
@@ -213,21 +186,6 @@ class TenantLifecycleTest {
         deleteTenant();
 
         assertThat(group.listKeys()).noneMatch(key -> key.contains("tenant-shop"));
-        assertThat(createSuccessor().queryRows("SELECT * FROM t")).isEmpty();
-    }
-
-    @Test
-    void successorIgnoresRecordThatArrivesAfterDeletion() {
-        Map<String, byte[]> recordsByKey = Maps.toMap(
-                group.listKeys().stream()
-                        .filter(key -> key.contains("tenant-shop"))
-                        .toList(),
-                key -> group.store.get(key).join().orElseThrow().body());
-        assertThat(recordsByKey).isNotEmpty();
-        deleteTenant();
-        recordsByKey.forEach(
-                (key, body) -> group.store.put(key, ByteBuffer.wrap(body)).join());
-
         assertThat(createSuccessor().queryRows("SELECT * FROM t")).isEmpty();
     }
 

@@ -12,7 +12,6 @@ import io.mergepool.common.Secrets;
 import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.common.TlsSettings;
 import io.mergepool.memory.MemoryManager;
-import io.mergepool.node.LateRecordEraser.TenantIdentity;
 import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.CommitRecord;
 import io.mergepool.protocol.NodeReference;
@@ -104,12 +103,12 @@ final class TestGroup implements AutoCloseable {
 
     /** Starts the incarnation that follows the closed {@code previous} in one process. */
     void rejoinNode(String name, StorageNode previous) throws IOException {
-        createNode(name, new ListenerOptions(), 1_000_000, previous.listPendingTenants(), cachesByNode.get(previous))
+        createNode(name, new ListenerOptions(), 1_000_000, cachesByNode.get(previous))
                 .start(false);
     }
 
     StorageNode createNode(String name, ListenerOptions listener, long maxBacklogRowCount) throws IOException {
-        return createNode(name, listener, maxBacklogRowCount, Set.of(), createCache(name));
+        return createNode(name, listener, maxBacklogRowCount, createCache(name));
     }
 
     private ProcessCache createCache(String nodeName) {
@@ -126,12 +125,7 @@ final class TestGroup implements AutoCloseable {
         return new ProcessCache(fileCache, new CacheEraser(recordingCache, eraserLoop));
     }
 
-    private StorageNode createNode(
-            String name,
-            ListenerOptions listener,
-            long maxBacklogRowCount,
-            Set<TenantIdentity> earlierTenants,
-            ProcessCache cache)
+    private StorageNode createNode(String name, ListenerOptions listener, long maxBacklogRowCount, ProcessCache cache)
             throws IOException {
         NodeSettings settings = new NodeSettings(
                 "default",
@@ -153,7 +147,6 @@ final class TestGroup implements AutoCloseable {
                 cache.eraser(),
                 memoryFactory.get(),
                 new SimpleMeterRegistry(),
-                earlierTenants,
                 fatalErrors::add);
         node.getWarehouse().setCommitListener(header -> {
             CommitRecord record = header.getRecord();

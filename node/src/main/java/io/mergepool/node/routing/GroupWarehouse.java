@@ -163,7 +163,7 @@ public final class GroupWarehouse implements Warehouse {
         commitListener.accept(header);
         catalog.checkLease();
         if (!header.hasCatalogEdit()) {
-            return batchRouter.commitRecord(caller, writes, requestId, header);
+            return Futures.startOperation(() -> batchRouter.commitRecord(caller, writes, requestId, header));
         }
         CatalogEdit edit = tables.prepareEdit(caller.tenantName(), header.getCatalogEdit());
         CommitOutcome outcome = batchRouter
