@@ -8,11 +8,9 @@ import io.mergepool.frontend.flight.CallMemory;
 import io.mergepool.frontend.flight.FlightRequestHandler;
 import io.mergepool.frontend.flight.IdleStreamMonitor;
 import io.mergepool.frontend.flight.RequestParser;
-import io.mergepool.frontend.statement.ProducerPool;
+import io.mergepool.frontend.migration.LegacyStatements;
 import io.mergepool.frontend.statement.SqlServices;
 import io.mergepool.frontend.statement.StatementCache;
-import io.mergepool.frontend.statement.StatementStore;
-import io.mergepool.frontend.statement.UpdateServices;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.query.QueryRunner;
 import io.mergepool.query.Session;
@@ -30,21 +28,22 @@ public final class FlightSqlService implements BindableService, AutoCloseable {
     private final Warehouse warehouse;
     private final QueryRunner queries;
     private final SqlLimits limits;
-    private final UpdateServices updateServices;
+    private final LegacyStatements legacyStatements;
     private final MemoryManager memory;
-    private final StatementCache statements = new StatementCache();
+    private final StatementCache statements;
     private final IdleStreamMonitor idleMonitor;
 
     public FlightSqlService(
             Warehouse warehouse,
             QueryRunner queries,
-            StatementStore statementStore,
+            LegacyStatements legacyStatements,
             SqlLimits limits,
             MemoryManager memory) {
         this.warehouse = warehouse;
         this.queries = queries;
         this.limits = limits;
-        this.updateServices = new UpdateServices(statementStore, new ProducerPool());
+        this.legacyStatements = legacyStatements;
+        this.statements = new StatementCache(legacyStatements);
         this.memory = memory;
         this.idleMonitor = new IdleStreamMonitor(limits.idleTimeout());
     }
@@ -52,13 +51,13 @@ public final class FlightSqlService implements BindableService, AutoCloseable {
     @Override
     public ServerServiceDefinition bindService() {
         return RequestParser.wrapService(ServerInterceptors.intercept(
-                new FlightRequestHandler(this::createCallSession, statements, updateServices, idleMonitor),
+                new FlightRequestHandler(this::createCallSession, statements, legacyStatements, idleMonitor),
                 CallMemory.createInterceptor(memory),
                 new CallAuthenticator(warehouse)));
     }
 
     public SqlServices getServices() {
-        return new SqlServices(warehouse, queries, limits, memory, statements, updateServices);
+        return new SqlServices(warehouse, queries, limits, memory, statements);
     }
 
     /** Loads and runs the planner and the Arrow codecs, so that the first statement is not slow. Reads no table. */

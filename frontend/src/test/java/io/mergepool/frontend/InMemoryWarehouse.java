@@ -1,8 +1,7 @@
 package io.mergepool.frontend;
 
-import com.google.common.collect.Maps;
-import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.ErrorReason;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.RowBatch;
@@ -10,16 +9,14 @@ import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.vector.BytesVector;
+import io.mergepool.protocol.CatalogEdit;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRecord;
 import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.FailedAttempts;
-import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
-import io.mergepool.protocol.TableAlteration;
 import io.mergepool.query.ChangeSet;
 import io.mergepool.query.Session;
-import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.TableRows;
 import io.mergepool.query.TenantAccess;
@@ -35,15 +32,12 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 
 /**
  * A warehouse with one sorted map per table. A tenant's token is its name followed by "-token".
@@ -61,6 +55,7 @@ final class InMemoryWarehouse implements Warehouse {
     private final Map<List<String>, TableDefinition> tables = new HashMap<>();
     private final Map<Long, NavigableMap<byte[], Object[]>> rowsByTableId = new HashMap<>();
     private final Map<List<Object>, CommitOutcome> outcomesByIdentity = new HashMap<>();
+    private long lastTableId;
     final Set<RequestId> appliedRequestIds = new HashSet<>();
 
     @Override
@@ -86,46 +81,33 @@ final class InMemoryWarehouse implements Warehouse {
 
             @Override
             public void checkToken() {}
-
-            @Override
-            public long runStatement(LongSupplier statement) {
-                return statement.getAsLong();
-            }
         };
     }
 
-    @Override
-    public synchronized OptionalLong readTableId(String tenantName, String tableName) {
-        return Stream.ofNullable(tables.get(createKey(tenantName, tableName)))
-                .mapToLong(TableDefinition::tableId)
-                .findAny();
-    }
-
-    @Override
-    public synchronized void createTable(
-            long definitionId,
-            String tenantName,
-            String tableName,
-            long tableId,
-            TableSchema schema,
-            OptionalInt shardCount,
-            int retentionDays) {
-        TableDefinition table = new TableDefinition(tenantName, tableName, tableId, schema, shardCount.orElse(1));
-        if (tables.putIfAbsent(createKey(tenantName, tableName), table) != null) {
-            throw new MergepoolException(ErrorCode.ALREADY_EXISTS, "Table " + tableName + " already exists");
+    /** Supports CREATE TABLE and DROP TABLE. */
+    private void applyEdit(String tenantName, CatalogEdit edit) {
+        List<String> key = createKey(tenantName, edit.getTableName());
+        TableDefinition table = tables.get(key);
+        CatalogEdit.CreateTable creation = edit.getCreateTable();
+        if (!edit.hasCreateTable() && !edit.hasDropTable()) {
+            throw new UnsupportedOperationException();
+        } else if (edit.hasCreateTable() && table == null) {
+            tables.put(
+                    key,
+                    new TableDefinition(
+                            tenantName,
+                            edit.getTableName(),
+                            ++lastTableId,
+                            TableSchema.fromMessage(creation.getSchema()),
+                            creation.hasShardCount() ? creation.getShardCount() : 1));
+            rowsByTableId.put(lastTableId, new TreeMap<>(Arrays::compareUnsigned));
+        } else if (edit.hasCreateTable() && !creation.getIgnoresExisting()) {
+            throw new MergepoolException(ErrorCode.ALREADY_EXISTS, "Table " + edit.getTableName() + " already exists");
+        } else if (edit.hasDropTable() && table != null) {
+            rowsByTableId.remove(tables.remove(key).tableId());
+        } else if (edit.hasDropTable() && !edit.getIgnoresMissingTable()) {
+            throw SqlErrors.createTableNotFound(edit.getTableName());
         }
-        rowsByTableId.put(table.tableId(), new TreeMap<>(Arrays::compareUnsigned));
-    }
-
-    @Override
-    public void alterTable(long definitionId, long tableId, String tableName, TableAlteration alteration) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public synchronized void dropTable(long definitionId, long tableId, String tableName) {
-        tables.values().removeIf(table -> table.tableId() == tableId);
-        rowsByTableId.remove(tableId);
     }
 
     @Override
@@ -147,7 +129,8 @@ final class InMemoryWarehouse implements Warehouse {
     private NavigableMap<byte[], Object[]> getRows(TableDefinition table) {
         if (!rowsByTableId.containsKey(table.tableId())) {
             staleTable = null;
-            throw SqlErrors.createTableNotFound(table.name());
+            throw new MergepoolException(
+                    ErrorCode.NOT_FOUND, ErrorReason.STALE_CATALOG, "Table " + table.name() + " does not exist");
         }
         return rowsByTableId.get(table.tableId());
     }
@@ -156,8 +139,7 @@ final class InMemoryWarehouse implements Warehouse {
         return requestId != null && !appliedRequestIds.add(requestId);
     }
 
-    @Override
-    public synchronized CompletableFuture<Void> write(TableDefinition table, RowBatch batch, RequestId requestId) {
+    synchronized CompletableFuture<Void> write(TableDefinition table, RowBatch batch, RequestId requestId) {
         return CompletableFuture.runAsync(
                 () -> {
                     if (writeError != null) {
@@ -181,57 +163,8 @@ final class InMemoryWarehouse implements Warehouse {
                 Runnable::run);
     }
 
-    /** No attempt is late here. */
-    @Override
-    public void fenceDefinition(long definitionId) {}
-
-    @Override
-    public void awaitRenamesFrom(String tenantName, String tableName) {}
-
-    @Override
-    public void awaitOutdatedChanges(long tableId) {}
-
-    @Override
-    public long readCatalogVersion(TableDefinition table) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public void setRetention(long definitionId, long tableId, String tableName, int dayCount, long catalogVersion) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<Void> dropPartitions(TableDefinition table, PartitionRange range, RequestId requestId) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public synchronized CompletableFuture<Map<Integer, ShardOutcome>> findOutcomes(
-            TableDefinition table, Set<Integer> shardIndexes, RequestId requestId) {
-        return CompletableFuture.completedFuture(
-                Maps.toMap(shardIndexes, _ -> new ShardOutcome(0, appliedRequestIds.contains(requestId), null)));
-    }
-
-    @Override
-    public CompletableFuture<Map<Integer, Long>> readLastSequences(TableDefinition table) {
-        return CompletableFuture.completedFuture(Map.of());
-    }
-
     @Override
     public CompletableFuture<OptionalLong> findLastBatchNumber(TableDefinition table, String producerId) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public synchronized CompletableFuture<Void> checkShards(
-            TableDefinition table, Map<Integer, ByteString> mutationsByShard, RequestId requestId) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public synchronized CompletableFuture<Map<Integer, ShardOutcome>> mutateShards(
-            TableDefinition table, Map<Integer, ByteString> mutationsByShard, boolean isChecked, RequestId requestId) {
         throw new UnsupportedOperationException();
     }
 
@@ -282,6 +215,9 @@ final class InMemoryWarehouse implements Warehouse {
                 || (!outcome.hasFailedAttempts() && failures.getFailureCount() > record.getCheckedFailureCount())) {
             return CompletableFuture.completedFuture(earlier);
         }
+        if (header.hasCatalogEdit()) {
+            applyEdit(record.getTenantName(), header.getCatalogEdit());
+        }
         if (outcome.hasFailedAttempts()) {
             outcome.setFailedAttempts(FailedAttempts.newBuilder()
                     .setFailureCount(failures.getFailureCount() + 1)
@@ -305,7 +241,7 @@ final class InMemoryWarehouse implements Warehouse {
     }
 
     @Override
-    public CompletableFuture<OptionalLong> findLastInsertNumber(String tableName, String producerId) {
+    public CompletableFuture<OptionalLong> findLastStatementNumber(String tableName, String producerId) {
         throw new UnsupportedOperationException();
     }
 }

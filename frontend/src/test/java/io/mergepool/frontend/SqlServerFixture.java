@@ -7,7 +7,7 @@ import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
 import io.mergepool.frontend.flight.CallMemory;
 import io.mergepool.frontend.flight.RowCountTickets;
-import io.mergepool.frontend.statement.StatementStore;
+import io.mergepool.frontend.migration.LegacyStatements;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.StatementHandle;
@@ -68,7 +68,7 @@ final class SqlServerFixture implements AutoCloseable {
         this.warehouse = warehouse;
         queries = new InMemoryQueryRunner(warehouse::readRows, memory);
         service = new FlightSqlService(
-                warehouse, queries, new StatementStore(new InMemoryObjectStore(), "statements/"), limits, memory);
+                warehouse, queries, new LegacyStatements(new InMemoryObjectStore(), "statements/"), limits, memory);
         server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                 .maxInboundMessageSize(SqlLimits.MAX_WRITE_BYTES)
                 .intercept(new RowCountTickets())

@@ -1,24 +1,21 @@
 package io.mergepool.node;
 
-import io.grpc.Context;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.mergepool.node.admin.ShardVerifier;
 import io.mergepool.node.catalog.Catalog;
-import io.mergepool.node.catalog.CatalogBarrier;
-import io.mergepool.node.catalog.RenameFence;
+import io.mergepool.node.catalog.CatalogLog;
 import io.mergepool.node.membership.Membership;
 import io.mergepool.node.routing.FencedOperations;
 import io.mergepool.node.routing.ShardOwner;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.node.rpc.MessageFragments;
-import io.mergepool.node.rpc.OperationStream;
 import io.mergepool.node.rpc.ResponseStream;
 import io.mergepool.node.rpc.ShardErrors;
+import io.mergepool.protocol.CatalogReference;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.JobControl;
 import io.mergepool.protocol.NodeStatus;
-import io.mergepool.protocol.OperationScope;
 import io.mergepool.protocol.PeerServiceGrpc;
 import io.mergepool.protocol.SenderLease;
 import io.mergepool.protocol.ShardBacklogSizes;
@@ -28,7 +25,6 @@ import io.mergepool.protocol.ShardResults;
 import io.mergepool.protocol.VerificationResult;
 import io.mergepool.shard.ShardHost;
 import io.mergepool.shard.ownership.SenderFence;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,32 +33,31 @@ import java.util.concurrent.Executor;
 /** The calls from other nodes of the group. No method blocks: blocking work runs on the given executor. */
 final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
 
-    private final RenameFence localOwner;
     private final SenderFence senderFence;
     private final ShardOwner fencedOwner;
     private final ShardHost host;
     private final ShardVerifier shardVerifier;
     private final Catalog catalog;
-    private final CatalogBarrier barrier;
+    private final CatalogLog catalogLog;
     private final Membership membership;
     private final Executor executor;
     private final Set<ResponseStream> openStreams = ConcurrentHashMap.newKeySet();
 
     PeerGrpcService(
-            RenameFence localOwner,
+            ShardOwner localOwner,
             SenderFence senderFence,
             ShardHost host,
             Catalog catalog,
-            CatalogBarrier barrier,
+            CatalogLog catalogLog,
             Membership membership,
             Executor executor) {
-        this.localOwner = localOwner;
+
         this.senderFence = senderFence;
         this.fencedOwner = FencedOperations.fenceSenders(localOwner, senderFence);
         this.host = host;
         this.shardVerifier = new ShardVerifier(host, executor);
         this.catalog = catalog;
-        this.barrier = barrier;
+        this.catalogLog = catalogLog;
         this.membership = membership;
         this.executor = executor;
     }
@@ -78,8 +73,7 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
 
     private CompletableFuture<ShardResults> answerLogRequest(ShardOperations request) {
         ShardResults.Builder results = ShardResults.newBuilder().setCallId(request.getCallId());
-        return localOwner
-                .handleLogRequest(request.getLogRequest(), host::handleLogRequest)
+        return host.handleLogRequest(request.getLogRequest())
                 .handle((response, error) -> (error == null
                                 ? results.setLogResponse(response)
                                 : results.addResults(ShardErrors.createResult(error)))
@@ -92,13 +86,13 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
     }
 
     @Override
-    public void refreshCatalog(Empty request, StreamObserver<Empty> observer) {
-        Futures.respondLater(observer, () -> catalog.refreshSnapshot().thenApply(_ -> request));
-    }
-
-    @Override
-    public void confirmCatalog(OperationScope scope, StreamObserver<Empty> observer) {
-        Futures.respondLater(observer, () -> barrier.confirmCatalog(scope).thenApply(_ -> Empty.getDefaultInstance()));
+    public void refreshCatalog(CatalogReference reference, StreamObserver<Empty> observer) {
+        Futures.respondLater(
+                observer,
+                () -> (reference.hasStreamIndex()
+                                ? catalogLog.refreshStream(reference.getStreamIndex())
+                                : catalog.refreshSnapshot())
+                        .thenApply(_ -> Empty.getDefaultInstance()));
     }
 
     @Override
@@ -146,7 +140,6 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
     private final class OperationHandler implements StreamObserver<ShardOperations> {
         private final ResponseStream responses;
         private final MessageFragments fragments = new MessageFragments();
-        private final Map<Long, Context.CancellableContext> contextsByCallId = new ConcurrentHashMap<>();
 
         OperationHandler(ResponseStream responses) {
             this.responses = responses;
@@ -160,27 +153,8 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
             }
             if (request.hasLogRequest()) {
                 var _ = answerLogRequest(request).thenAccept(responses::sendResponse);
-            } else if (request.getCancelsCall()) {
-                endCall(request.getCallId());
-            } else if (OperationStream.isCancellable(request)) {
-                Context.CancellableContext context = Context.current().withCancellation();
-                contextsByCallId.put(request.getCallId(), context);
-                context.run(() -> {
-                    var _ = executeRequest(request).whenComplete((_, _) -> endCall(request.getCallId()));
-                });
             } else {
-                var _ = executeRequest(request);
-            }
-        }
-
-        private CompletableFuture<Void> executeRequest(ShardOperations request) {
-            return fencedOwner.executeOperations(request).thenAccept(responses::sendResponse);
-        }
-
-        private void endCall(long callId) {
-            Context.CancellableContext context = contextsByCallId.remove(callId);
-            if (context != null) {
-                context.close();
+                var _ = fencedOwner.executeOperations(request).thenAccept(responses::sendResponse);
             }
         }
 

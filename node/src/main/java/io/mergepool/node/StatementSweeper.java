@@ -1,7 +1,7 @@
 package io.mergepool.node;
 
 import io.mergepool.common.EventLoop;
-import io.mergepool.frontend.statement.StatementStore;
+import io.mergepool.frontend.migration.LegacyStatements;
 import io.mergepool.shard.ShardHost;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -9,11 +9,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Deletes the group's expired statement records while this node has the lowest id. Concurrent sweeps are safe. */
-record StatementSweeper(StatementStore statements, ShardHost host, EventLoop loop, Executor background) {
+record StatementSweeper(LegacyStatements statements, ShardHost host, EventLoop loop, Executor background) {
     private static final Logger LOGGER = LoggerFactory.getLogger(StatementSweeper.class);
 
     void scheduleSweep() {
-        loop.schedule(StatementStore.SWEEP_INTERVAL, () -> {
+        loop.schedule(LegacyStatements.SWEEP_INTERVAL, () -> {
             scheduleSweep();
             if (host.getLiveNodes().stream()
                     .limit(1)

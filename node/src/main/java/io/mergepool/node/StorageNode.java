@@ -14,16 +14,14 @@ import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.common.ThreadScheduling;
 import io.mergepool.frontend.FlightSqlService;
 import io.mergepool.frontend.flight.RowCountTickets;
-import io.mergepool.frontend.statement.StatementStore;
+import io.mergepool.frontend.migration.LegacyStatements;
 import io.mergepool.memory.MemoryManager;
-import io.mergepool.node.LateRecordEraser.TenantIdentity;
 import io.mergepool.node.admin.AdminAuthorization;
 import io.mergepool.node.admin.AdminGrpcService;
 import io.mergepool.node.admin.TableMaintenance;
 import io.mergepool.node.catalog.Catalog;
-import io.mergepool.node.catalog.CatalogBarrier;
-import io.mergepool.node.catalog.RenameFence;
-import io.mergepool.node.catalog.RunningOperations;
+import io.mergepool.node.catalog.CatalogLog;
+import io.mergepool.node.catalog.CatalogReconciler;
 import io.mergepool.node.catalog.Tables;
 import io.mergepool.node.catalog.Tenants;
 import io.mergepool.node.membership.Membership;
@@ -47,6 +45,7 @@ import io.mergepool.node.rpc.RequestThreads;
 import io.mergepool.node.rpc.StoreFailureInterceptor;
 import io.mergepool.poolclient.PoolJobQueue;
 import io.mergepool.postgres.PostgresServer;
+import io.mergepool.protocol.CatalogTenant;
 import io.mergepool.protocol.GroupMember;
 import io.mergepool.protocol.JobServiceGrpc;
 import io.mergepool.protocol.LogRequest;
@@ -111,12 +110,14 @@ final class StorageNode implements Incarnation {
     private final DeploymentIdLoader deploymentIdLoader;
     private final Peers peers;
     private final Membership membership;
+    private final CatalogLog catalogLog;
+    private final CatalogReconciler catalogReconciler;
     private final FlightSqlService sql;
     private final GroupWarehouse warehouse;
     private final PeerGrpcService peerService;
     private final QueryEngine queryEngine;
     private final QueryGrpcService queryService;
-    private final LateRecordEraser lateRecordEraser;
+
     private final Server server;
     private final PostgresServer postgres;
     private final Optional<InetSocketAddress> postgresAddress;
@@ -124,7 +125,7 @@ final class StorageNode implements Incarnation {
     private volatile boolean isStopping;
 
     /**
-     * @param earlierTenants the previous incarnation's {@link #listPendingTenants}
+     *
      * @param fatalErrorHandler receives a broken invariant, after which the node must not continue
      */
     StorageNode(
@@ -134,7 +135,6 @@ final class StorageNode implements Incarnation {
             CacheEraser cacheEraser,
             MemoryManager memory,
             MeterRegistry registry,
-            Set<TenantIdentity> earlierTenants,
             Consumer<Throwable> fatalErrorHandler)
             throws IOException {
         InetSocketAddress bindAddress = resolvePort(settings.listener().getServiceAddress(settings.tls()));
@@ -207,15 +207,13 @@ final class StorageNode implements Incarnation {
                 .setAddress(address)
                 .build();
 
-        RunningOperations operations = new RunningOperations();
-        CatalogBarrier barrier =
-                new CatalogBarrier(catalog, peers, host, operations, this::cancelQueriesOfDeletedTenant);
-        catalog.addChangeListener(barrier::confirmInLease);
-        membership = new Membership(self, catalog, peers, host, barrier);
-        Tenants tenants = new Tenants(catalog, peers, barrier);
-        Tables tables = new Tables(catalog, peers, host, barrier);
-        tables.reserveSchemas(memory);
-        RenameFence localOwner = new RenameFence(new LocalShardOwner(host), catalog, operations);
+        catalogLog = new CatalogLog(catalog, host);
+        catalogReconciler = new CatalogReconciler(catalog, catalogLog, peers, host);
+        membership = new Membership(self, catalog, peers, host);
+        Tenants tenants = new Tenants(catalog, peers, catalogLog, catalogReconciler);
+        Tables tables = new Tables(catalog, catalogLog, catalogReconciler, peers);
+        tables.reserveSchemas(memory, host);
+        LocalShardOwner localOwner = new LocalShardOwner(host);
         ShardRouter router = new ShardRouter(catalog, peers, host.getNodeId(), localOwner, requestThreads);
         queryEngine = new GroupQueryCluster(
                         address,
@@ -230,19 +228,27 @@ final class StorageNode implements Incarnation {
                                 Runtime.getRuntime().availableProcessors(),
                                 registry))
                 .getEngine();
+        catalog.addChangeListener(snapshot -> snapshot.getMessage().getTenantsList().stream()
+                .filter(CatalogTenant::getIsDeleting)
+                .forEach(tenant -> queryEngine.cancelQueriesOfDeletedTenant(
+                        tenant.getPolicy().getTenantName())));
         queryService = new QueryGrpcService(queryEngine);
-        StatementStore statements = new StatementStore(store, BucketLayout.getStatementPrefix(settings.groupName()));
+        LegacyStatements statements =
+                new LegacyStatements(store, BucketLayout.getStatementPrefix(settings.groupName()));
         new StatementSweeper(statements, host, controlLoop, backgroundThreads).scheduleSweep();
-        lateRecordEraser = new LateRecordEraser(() -> catalog.readSnapshot().getMessage(), statements, earlierTenants);
-        catalog.addChangeListener(
-                snapshot -> lateRecordEraser.handleCatalogChange(snapshot.getMessage(), host.isLeaseValid()));
-        new RetentionEnforcer(catalog, peers, host, operations, store.getHealth(), controlLoop, backgroundThreads)
+        new RetentionEnforcer(catalog, peers, host, catalogLog, store.getHealth(), controlLoop, backgroundThreads)
                 .schedulePass();
         catalog.addChangeListener(snapshot -> cacheEraser.handleCatalogChange(snapshot.getMessage()));
         warehouse = new GroupWarehouse(
-                catalog, tenants, tables, router, new BatchRouter(catalog, host, router, requestThreads), operations);
+                catalog, tenants, tables, router, new BatchRouter(catalog, host, router, requestThreads));
         sql = new FlightSqlService(
-                warehouse, new GroupQueryRunner(queryEngine, catalog), statements, settings.sqlLimits(), memory);
+                warehouse,
+                new GroupQueryRunner(queryEngine, catalog, tenantName -> {
+                    var _ = catalogLog.refreshTenant(tenantName);
+                }),
+                statements,
+                settings.sqlLimits(),
+                memory);
         AdminGrpcService admin = new AdminGrpcService(
                 tenants,
                 tables,
@@ -252,7 +258,7 @@ final class StorageNode implements Incarnation {
                 host,
                 settings.listener().isFaultInjectionEnabled());
         peerService = new PeerGrpcService(
-                localOwner, host.getSenderFence(), host, catalog, barrier, membership, requestThreads);
+                localOwner, host.getSenderFence(), host, catalog, catalogLog, membership, requestThreads);
         // The last interceptor of a service runs first.
         ServerInterceptor secretCheck = BearerTokens.createServerInterceptor(settings.secrets()::acceptsClusterSecret);
         CallerLookup callers = token -> catalog.getSnapshot()
@@ -294,21 +300,17 @@ final class StorageNode implements Incarnation {
         Futures.awaitResult(warmUp, STARTUP_TIMEOUT, "load the SQL planner");
         catalog.enableLookups(host::isLeaseValid);
         membership.joinGroup(isDrained);
+        catalogReconciler.startPasses(controlLoop, backgroundThreads);
         jobQueue.setDeploymentId(
                 Futures.awaitResult(deploymentIdLoader.loadId(), STARTUP_TIMEOUT, "read the deployment id"));
         // Joining may have replaced the group id.
         jobQueue.start();
-        lateRecordEraser.schedulePasses(controlLoop, backgroundThreads);
+
         LOGGER.info("Joined the group: node_id={} address={}", host.getNodeId(), address);
     }
 
     boolean isReady() {
         return !isStopping && membership.isReady() && !host.getTermination().isDone();
-    }
-
-    /** Returns the tenants whose statement records this process may store after their deletion. */
-    Set<TenantIdentity> listPendingTenants() {
-        return lateRecordEraser.listPendingTenants();
     }
 
     int getPostgresPort() {
@@ -389,10 +391,6 @@ final class StorageNode implements Incarnation {
         workerThreads.shutdown();
     }
 
-    private void cancelQueriesOfDeletedTenant(String tenantName) {
-        queryEngine.cancelQueriesOfDeletedTenant(tenantName);
-    }
-
     private CompletableFuture<LogResponse> callLeader(String nodeId, String leaderAddress, LogRequest request) {
         return Futures.startOperation(
                 () -> peers.getConnection(nodeId, leaderAddress).callLeader(request));
@@ -410,6 +408,10 @@ final class StorageNode implements Incarnation {
 
     private static ThreadFactory createThreadFactory(String name) {
         return Thread.ofPlatform().name(name + "-", 0).daemon().factory();
+    }
+
+    CatalogLog getCatalogLog() {
+        return catalogLog;
     }
 
     GroupWarehouse getWarehouse() {

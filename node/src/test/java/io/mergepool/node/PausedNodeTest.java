@@ -17,9 +17,8 @@ import io.mergepool.node.rpc.PeerIdentity;
 import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.LeaseRecord;
-import io.mergepool.protocol.PartitionRange;
-import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.SenderLease;
+import io.mergepool.protocol.ShardCompaction;
 import io.mergepool.protocol.ShardOperation;
 import io.mergepool.protocol.ShardOperations;
 import io.mergepool.protocol.TableReference;
@@ -38,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -131,7 +131,7 @@ class PausedNodeTest {
         assertThat(listTenants().getTenantsCount()).isEqualTo(2);
     }
 
-    @DetectsRemoval(SafetyRule.TABLE_CREATION_CHECKS_DROP_AT_SWAP)
+    @Test
     void delayedCreationDoesNotRestoreDroppedTable() {
         String sql = "CREATE TABLE t (k INT PRIMARY KEY)";
         StoreGate gate = group.holdRequests("paused"::equals, "putIfAbsent", "/manifest");
@@ -149,7 +149,7 @@ class PausedNodeTest {
     }
 
     @DetectsRemoval(SafetyRule.RECEIVER_REFUSES_REVOKED_SENDER)
-    void peerRefusesTruncationAndDrainFromRevokedNode() throws Exception {
+    void peerRefusesCompactionAndDrainFromRevokedNode() throws Exception {
         client.execute("CREATE TABLE t (k INT PRIMARY KEY) WITH (shard_count = 1)");
         client.execute("INSERT INTO t VALUES (1)");
         long tableId = client.callAdmin(
@@ -161,12 +161,10 @@ class PausedNodeTest {
                 .getNodeId();
         SenderLease sender =
                 SenderLease.newBuilder().setNodeId(revokePausedNode()).build();
-        ShardOperations truncation = ShardOperations.newBuilder()
+        ShardOperations compaction = ShardOperations.newBuilder()
                 .setSenderLease(sender)
                 .setTableId(tableId)
-                .setTableName("t")
-                .setRequestId(RequestId.newBuilder().setProducerId("p"))
-                .addOperations(ShardOperation.newBuilder().setDroppedPartitions(PartitionRange.getDefaultInstance()))
+                .addOperations(ShardOperation.newBuilder().setCompaction(ShardCompaction.getDefaultInstance()))
                 .build();
         NetworkThreads threads = new NetworkThreads();
         RemoteShardOwner peer = new RemoteShardOwner(
@@ -176,7 +174,7 @@ class PausedNodeTest {
                 threads,
                 UnaryOperator.identity());
         try {
-            assertThat(peer.executeOperations(truncation).join().getResults(0).getErrorCode())
+            assertThat(peer.executeOperations(compaction).join().getResults(0).getErrorCode())
                     .isEqualTo("UNAVAILABLE");
             assertFails(
                     ErrorCode.UNAVAILABLE,

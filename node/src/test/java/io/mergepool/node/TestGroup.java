@@ -12,7 +12,6 @@ import io.mergepool.common.Secrets;
 import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.common.TlsSettings;
 import io.mergepool.memory.MemoryManager;
-import io.mergepool.node.LateRecordEraser.TenantIdentity;
 import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.CommitRecord;
 import io.mergepool.protocol.NodeReference;
@@ -65,7 +64,6 @@ final class TestGroup implements AutoCloseable {
     private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
 
     private final AtomicReference<Runnable> statementRecordAction = new AtomicReference<>();
-    private final AtomicReference<Runnable> storedRecordAction = new AtomicReference<>();
     private volatile StoreGate gate = new StoreGate(_ -> false, "", "");
     private Path directory;
     private MergepoolClient admin;
@@ -104,12 +102,12 @@ final class TestGroup implements AutoCloseable {
 
     /** Starts the incarnation that follows the closed {@code previous} in one process. */
     void rejoinNode(String name, StorageNode previous) throws IOException {
-        createNode(name, new ListenerOptions(), 1_000_000, previous.listPendingTenants(), cachesByNode.get(previous))
+        createNode(name, new ListenerOptions(), 1_000_000, cachesByNode.get(previous))
                 .start(false);
     }
 
     StorageNode createNode(String name, ListenerOptions listener, long maxBacklogRowCount) throws IOException {
-        return createNode(name, listener, maxBacklogRowCount, Set.of(), createCache(name));
+        return createNode(name, listener, maxBacklogRowCount, createCache(name));
     }
 
     private ProcessCache createCache(String nodeName) {
@@ -126,12 +124,7 @@ final class TestGroup implements AutoCloseable {
         return new ProcessCache(fileCache, new CacheEraser(recordingCache, eraserLoop));
     }
 
-    private StorageNode createNode(
-            String name,
-            ListenerOptions listener,
-            long maxBacklogRowCount,
-            Set<TenantIdentity> earlierTenants,
-            ProcessCache cache)
+    private StorageNode createNode(String name, ListenerOptions listener, long maxBacklogRowCount, ProcessCache cache)
             throws IOException {
         NodeSettings settings = new NodeSettings(
                 "default",
@@ -153,7 +146,6 @@ final class TestGroup implements AutoCloseable {
                 cache.eraser(),
                 memoryFactory.get(),
                 new SimpleMeterRegistry(),
-                earlierTenants,
                 fatalErrors::add);
         node.getWarehouse().setCommitListener(header -> {
             CommitRecord record = header.getRecord();
@@ -198,14 +190,9 @@ final class TestGroup implements AutoCloseable {
         store.delete(listKeys().stream().filter(isDeleted).toList()).join();
     }
 
-    /** Runs {@code action} when the next statement has been evaluated, before its commit record or statement record is sent. */
+    /** Runs {@code action} when the next statement has been evaluated, before its commit record is sent. */
     void runBeforeNextStatementRecord(Runnable action) {
         statementRecordAction.set(action);
-    }
-
-    /** Runs {@code action} when the next statement's record is stored, before its attempt applies it. */
-    void runAfterNextStatementRecord(Runnable action) {
-        storedRecordAction.set(action);
     }
 
     /** Replaces the previous gate. */
@@ -230,18 +217,6 @@ final class TestGroup implements AutoCloseable {
             }
             if (disconnectedNodeNames.contains(nodeName) && method.getReturnType() == CompletableFuture.class) {
                 return new CompletableFuture<>();
-            }
-            if (method.getName().equals("putIfAbsent")
-                    && arguments[0].toString().contains("/statements/")
-                    && !arguments[0].toString().contains("/producers/")) {
-                Optional.ofNullable(statementRecordAction.getAndSet(null)).ifPresent(Runnable::run);
-                Runnable laterAction = storedRecordAction.getAndSet(null);
-                if (laterAction != null) {
-                    CompletableFuture<?> response = (CompletableFuture<?>) method.invoke(store, arguments);
-                    response.join();
-                    laterAction.run();
-                    return response;
-                }
             }
             StoreGate currentGate = gate;
             if (arguments != null && currentGate.isHolding(nodeName, method.getName(), arguments[0])) {

@@ -40,6 +40,7 @@ public final class ReadTracker {
         }
         TableRead.Builder read = TableRead.newBuilder()
                 .setTableId(table.tableId())
+                .setTableVersion(table.version())
                 .addAllShardIndexes(scan.selectShards(table.shardCount()));
         if (scan.request().getKeysCount() <= MAX_KEY_COUNT) {
             scan.request()

@@ -3,7 +3,6 @@ package io.mergepool.query;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchIterator;
-import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryReservation;
@@ -36,11 +35,6 @@ public record Session(
     /** @param cancellationCheck throws a MergepoolException to end a wait for the store or the pool */
     public ChangeSet createChangeSet(Runnable cancellationCheck) {
         return new SpillingChangeSet(this, cancellationCheck);
-    }
-
-    /** Commits {@code rows} as a blind write. */
-    public CompletableFuture<Void> writeRows(TableDefinition table, RowBatch rows, @Nullable RequestId requestId) {
-        return callWithCopies(RowBatches.estimateSizeBytes(rows), () -> warehouse.write(table, rows, requestId));
     }
 
     /** Calls {@link Warehouse#commitRecord} with the memory that it needs. */

@@ -16,7 +16,6 @@ public record SqlLimits(long queryMemoryBytes, Duration queryTimeout, Duration i
 
     public static final int MAX_VALUE_BYTES = ValueLimits.MAX_VALUE_BYTES;
     public static final int MAX_KEY_VALUE_BYTES = ValueLimits.MAX_KEY_VALUE_BYTES;
-    public static final int MAX_MUTATION_BYTES = 16 << 20;
     public static final int MAX_RESULT_COLUMN_COUNT = 4096;
     public static final int MAX_SYNTAX_NODE_COUNT = 200_000;
     public static final int MAX_SQL_LENGTH = 4 << 20;

@@ -23,4 +23,14 @@ public interface Warehouse extends TableChanges {
     default List<Column> listFormerColumns(TableDefinition table) {
         return List.of();
     }
+
+    /** Returns the version of the caller's catalog that lookups use now. Does not block. */
+    default long getCatalogVersion() {
+        return 0;
+    }
+
+    /** Makes lookups include every edit that was acknowledged before this call, and returns {@link #getCatalogVersion}. */
+    default long readCatalogVersion() {
+        return getCatalogVersion();
+    }
 }

@@ -18,9 +18,8 @@ import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.frontend.arrow.ArrowResultEncoder;
 import io.mergepool.frontend.arrow.ArrowSchemas;
-import io.mergepool.frontend.statement.ProducerNumbers;
+import io.mergepool.frontend.migration.LegacyStatements;
 import io.mergepool.frontend.statement.StatementCache;
-import io.mergepool.frontend.statement.UpdateServices;
 import io.mergepool.protocol.ProducerReference;
 import io.mergepool.protocol.StatementHandle;
 import io.mergepool.query.Session;
@@ -33,6 +32,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -60,23 +60,19 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
     private final BiFunction<String, BooleanSupplier, Session> sessionFactory;
     private final StatementCache statements;
     private final EncoderCache encoders = new EncoderCache();
-    private final UpdateServices updateServices;
+    private final LegacyStatements legacyStatements;
     private final IdleStreamMonitor idleMonitor;
 
     /** @param sessionFactory takes the tenant's name and the check for cancellation */
     public FlightRequestHandler(
             BiFunction<String, BooleanSupplier, Session> sessionFactory,
             StatementCache statements,
-            UpdateServices updateServices,
+            LegacyStatements legacyStatements,
             IdleStreamMonitor idleMonitor) {
         this.sessionFactory = sessionFactory;
         this.statements = statements;
-        this.updateServices = updateServices;
+        this.legacyStatements = legacyStatements;
         this.idleMonitor = idleMonitor;
-    }
-
-    private UpdateServices getUpdateServices() {
-        return updateServices.withTenantId(CallAuthenticator.getAccess().getTenantId());
     }
 
     private Session createSession() {
@@ -139,7 +135,6 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
         return statements.executeUpdate(
                 session,
                 CallAuthenticator.getCaller(),
-                getUpdateServices(),
                 handle.getSql(),
                 listParameterRows(handle),
                 BitSet.valueOf(handle.getUint64ParameterBitmap().asReadOnlyByteBuffer()),
@@ -254,7 +249,7 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
     @Override
     public StreamObserver<Flight.FlightData> doPut(StreamObserver<Flight.PutResult> responses) {
         return new PutStream(
-                new PutCommands(createSession(), CallAuthenticator.getCaller(), statements, getUpdateServices()),
+                new PutCommands(createSession(), CallAuthenticator.getCaller(), statements),
                 (ServerCallStreamObserver<Flight.PutResult>) responses,
                 idleMonitor);
     }
@@ -300,11 +295,20 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
                 : List.of(session.warehouse()
                         .findTable(session.tenantName(), tableName)
                         .orElseThrow(() -> SqlErrors.createTableNotFound(tableName)));
-        ProducerNumbers statementNumbers =
-                getUpdateServices().store().readProducerNumbers(session.tenantName(), producer.getProducerId());
+        OptionalLong legacyNumber = session.warehouse().mayHaveLegacyStatements()
+                ? legacyStatements.findLastBatchNumber(
+                        session.tenantName(),
+                        CallAuthenticator.getAccess().getTenantId(),
+                        producer.getProducerId(),
+                        tableName)
+                : OptionalLong.empty();
         return Streams.concat(
-                        statementNumbers.findLastBatchNumber(tableName).stream(),
-                        session.warehouse().findLastInsertNumber(tableName, producer.getProducerId()).join().stream(),
+                        legacyNumber.stream(),
+                        session
+                                .warehouse()
+                                .findLastStatementNumber(tableName, producer.getProducerId())
+                                .join()
+                                .stream(),
                         tables.stream()
                                 .flatMapToLong(
                                         table -> session

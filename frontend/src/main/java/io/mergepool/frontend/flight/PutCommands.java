@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.mergepool.frontend.arrow.ArrowStreamDecoder;
 import io.mergepool.frontend.statement.StatementCache;
-import io.mergepool.frontend.statement.UpdateServices;
 import io.mergepool.frontend.statement.WriteAttempt;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
@@ -35,8 +34,7 @@ import org.apache.arrow.flight.sql.impl.FlightSql.DoPutUpdateResult;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the handler for the command of one DoPut. */
-record PutCommands(
-        Session session, CallAuthenticator.Caller caller, StatementCache statements, UpdateServices services) {
+record PutCommands(Session session, CallAuthenticator.Caller caller, StatementCache statements) {
     /** A value takes up to three fields of the handle, which the client sends back. */
     private static final int MAX_BOUND_VALUE_COUNT = RequestParser.MAX_FIELD_COUNT / 4;
 
@@ -90,7 +88,7 @@ record PutCommands(
 
     private DoPutUpdateResult executeUpdate(String sql, List<@Nullable Object[]> parameterRows, BitSet uint64Indexes) {
         long rowCount = statements.executeUpdate(
-                session, caller, services, sql, parameterRows, uint64Indexes, caller.findRequestId(Map.of()));
+                session, caller, sql, parameterRows, uint64Indexes, caller.findRequestId(Map.of()));
         return DoPutUpdateResult.newBuilder().setRecordCount(rowCount).build();
     }
 

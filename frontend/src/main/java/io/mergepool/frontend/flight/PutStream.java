@@ -139,17 +139,23 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
 
     private void failRequest(Throwable error) {
         endInput();
-        if (handler != null) {
-            handler.close();
+        if (handler == null) {
+            sendFailure(error);
+            return;
         }
-        if (ingestAttempt == null || !WriteAttempt.endsOtherAttempts(GrpcErrors.toMergepoolException(error))) {
-            FlightRequestHandler.sendError(responses, error);
+        handler.close();
+        var _ = handler.confirmFailure(error).thenAccept(this::sendFailure);
+    }
+
+    private void sendFailure(Throwable failure) {
+        if (ingestAttempt == null || !WriteAttempt.endsOtherAttempts(GrpcErrors.toMergepoolException(failure))) {
+            FlightRequestHandler.sendError(responses, failure);
             return;
         }
         var _ = CompletableFuture.completedFuture(ingestAttempt)
                 .thenCompose(WriteAttempt::commitIngestFailure)
                 .whenComplete((_, logError) ->
-                        FlightRequestHandler.sendError(responses, logError == null ? error : logError));
+                        FlightRequestHandler.sendError(responses, logError == null ? failure : logError));
     }
 
     private void endInput() {

@@ -13,6 +13,7 @@ import io.mergepool.query.ConflictPolicy;
 import io.mergepool.query.ReadTracker;
 import io.mergepool.query.RunningStatement;
 import io.mergepool.query.Session;
+import io.mergepool.query.TableDefinition;
 import io.mergepool.sql.plan.StatementPlan;
 import java.time.Duration;
 import java.util.List;
@@ -22,14 +23,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One attempt of an INSERT, UPDATE or DELETE: a query at one position and one commit record, which are repeated while the leader
- * reports a conflict. See docs/protocol.md.
+ * One attempt of a statement that changes rows or the catalog, in one commit record. An INSERT, UPDATE or DELETE is a query at one
+ * position, which is repeated while the leader reports a conflict. See docs/protocol.md.
  */
 public final class DmlExecution {
     private static final Logger LOGGER = LoggerFactory.getLogger(DmlExecution.class);
-
-    /** A plan is made again if one of its tables turns out to be dropped or altered, since the name may have a new table. */
-    private static final int MAX_PLAN_COUNT = 3;
 
     private final Session session;
     private final Stopwatch stopwatch = Stopwatch.createStarted();
@@ -39,7 +37,7 @@ public final class DmlExecution {
 
     /**
      * @param attempt null if the client sent no request id
-     * @param planner returns a {@link StatementPlan.RowChanges} for the current catalog and time
+     * @param planner returns the plan for the current catalog and time
      */
     public DmlExecution(Session session, String sql, @Nullable WriteAttempt attempt, Supplier<StatementPlan> planner) {
         this.session = session;
@@ -56,15 +54,33 @@ public final class DmlExecution {
     }
 
     private CommitOutcome commitAttempt(RunningStatement statement) {
-        for (int planCount = 1; ; planCount++) {
-            try {
-                return commitPlan(statement, (StatementPlan.RowChanges) planner.get());
-            } catch (RuntimeException cause) {
-                MergepoolException error = GrpcErrors.toMergepoolException(cause);
-                if (error.getCode() != ErrorCode.NOT_FOUND || planCount == MAX_PLAN_COUNT) {
-                    return commitFailure(error);
-                }
-            }
+        try {
+            return Replanning.repeatWhileStale(session, () -> {
+                StatementPlan plan = planner.get();
+                return plan instanceof StatementPlan.RowChanges changes
+                        ? commitPlan(statement, changes)
+                        : commitEdit(statement, plan);
+            });
+        } catch (RuntimeException cause) {
+            return commitFailure(GrpcErrors.toMergepoolException(cause));
+        }
+    }
+
+    private CommitOutcome commitEdit(RunningStatement statement, StatementPlan plan) {
+        CommitRequest.Builder request = CommitRequest.newBuilder().setCatalogEdit(CatalogEdits.createEdit(plan));
+        request.getRecordBuilder()
+                .setTenantName(session.tenantName())
+                .getOutcomeBuilder()
+                .setRowCount(0);
+        if (plan instanceof StatementPlan.DropPartitions drop) {
+            // The plan has resolved the name of the partition column.
+            request.getReadSetBuilder()
+                    .addTablesBuilder()
+                    .setTableId(drop.table().tableId())
+                    .setTableVersion(drop.table().version());
+        }
+        try (ChangeSet changes = session.createChangeSet(statement::checkNotCancelled)) {
+            return commitChanges(statement, request.getCatalogEdit().getTableId(), changes, request.build());
         }
     }
 
@@ -100,6 +116,9 @@ public final class DmlExecution {
             if (rowCount == 0) {
                 // The statement takes effect at its snapshot, like a query.
                 releasePriority(policy);
+                if (!reads.hasReads()) {
+                    checkTable(plan.table());
+                }
                 if (attempt == null) {
                     return request.getRecord().getOutcome();
                 }
@@ -108,12 +127,27 @@ public final class DmlExecution {
                                 reads.toReadSet(), stopwatch.elapsed().minus(startTime)))
                         .addAllWrites(reads.listSnapshotSequences());
             }
-            session.checkNotCancelled();
-            statement.startCommit();
-            return (attempt == null
-                            ? changes.commitChanges(null, request.build())
-                            : attempt.commitStatement(plan.table().tableId(), changes, request.build()))
-                    .join();
+            return commitChanges(statement, plan.table().tableId(), changes, request.build());
+        }
+    }
+
+    private CommitOutcome commitChanges(
+            RunningStatement statement, long tableId, ChangeSet changes, CommitRequest request) {
+        session.checkNotCancelled();
+        statement.startCommit();
+        return (attempt == null
+                        ? changes.commitChanges(null, request)
+                        : attempt.commitStatement(tableId, changes, request))
+                .join();
+    }
+
+    /** Neither an owner nor the leader checks the table of a statement that reads and writes nothing. */
+    private void checkTable(TableDefinition table) {
+        if (!Replanning.isDefinitionCurrent(session, table)) {
+            throw new MergepoolException(
+                    ErrorCode.NOT_FOUND,
+                    ErrorReason.STALE_CATALOG,
+                    "Table %s was changed during the statement".formatted(table.name()));
         }
     }
 

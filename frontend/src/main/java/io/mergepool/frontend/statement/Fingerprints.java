@@ -17,7 +17,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds the hash of a request's content to its id. Shards store the result, so the functions must not change between
+ * Adds the hash of a request's content to its id. The log stores the result, so the functions must not change between
  * versions.
  */
 public final class Fingerprints {
@@ -62,13 +62,6 @@ public final class Fingerprints {
             case LongVector longs -> hashLongs(longs, rowCount, columnHash);
             case BytesVector bytes -> hashBytes(bytes, rowCount, columnHash);
         };
-    }
-
-    /** @param offset the part's index, and any fingerprint_offset of its record */
-    static RequestId identifyPart(RequestId requestId, long offset) {
-        return requestId.toBuilder()
-                .setFingerprint(requestId.getFingerprint() + offset)
-                .build();
     }
 
     private static long hashLongs(LongVector column, int rowCount, long seed) {

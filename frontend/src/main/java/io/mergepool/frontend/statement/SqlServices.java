@@ -15,12 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the protocols of one node share to run statements. */
 public record SqlServices(
-        Warehouse warehouse,
-        QueryRunner queries,
-        SqlLimits limits,
-        MemoryManager memory,
-        StatementCache statements,
-        UpdateServices updates) {
+        Warehouse warehouse, QueryRunner queries, SqlLimits limits, MemoryManager memory, StatementCache statements) {
     /** {@code cancellationHandler} is called if the memory manager cancels one of the session's reservations. */
     public Session createSession(
             TenantAccess access, Consumer<MergepoolException> cancellationHandler, BooleanSupplier cancellationCheck) {
@@ -36,12 +31,6 @@ public record SqlServices(
     /** Runs and commits a statement that has no request id, and returns the number of changed rows. */
     public long executeUpdate(Session session, StatementCaller caller, String sql, @Nullable Object[] parameters) {
         return statements.executeUpdate(
-                session,
-                caller,
-                updates.withTenantId(caller.access().getTenantId()),
-                sql,
-                Collections.singletonList(parameters),
-                new BitSet(),
-                null);
+                session, caller, sql, Collections.singletonList(parameters), new BitSet(), null);
     }
 }

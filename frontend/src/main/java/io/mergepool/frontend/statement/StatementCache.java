@@ -11,6 +11,7 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.common.TenantSemaphore;
 import io.mergepool.format.Column;
 import io.mergepool.format.batch.BatchIterator;
+import io.mergepool.frontend.migration.LegacyStatements;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.RequestId;
@@ -69,7 +70,13 @@ public final class StatementCache {
 
     private final TenantSemaphore longStatementPermits = new TenantSemaphore(MAX_RUNNING_SQL_LENGTH);
 
+    private final LegacyStatements legacyStatements;
+
     private record TemplateKey(String tenantName, String sql) {}
+
+    public StatementCache(LegacyStatements legacyStatements) {
+        this.legacyStatements = legacyStatements;
+    }
 
     public ParsedStatement parseStatement(Session session, String sql) {
         ParsedStatement statement = statementsBySql.getIfPresent(sql);
@@ -89,7 +96,10 @@ public final class StatementCache {
                 sql,
                 () -> callWithTimeout(
                         session,
-                        () -> StatementPlanner.describeStatement(statement, new SessionCatalog(session), parameters)));
+                        () -> Replanning.planWithCurrentCatalog(
+                                session,
+                                catalog -> StatementPlanner.describeStatement(statement, catalog, parameters),
+                                (_, _) -> true)));
     }
 
     private StatementPlan planStatement(
@@ -98,7 +108,10 @@ public final class StatementCache {
         return runPlanningStep(
                 session,
                 sql,
-                () -> StatementPlanner.planStatement(statement, new SessionCatalog(session), parameterRows, time));
+                () -> Replanning.planWithCurrentCatalog(
+                        session,
+                        catalog -> StatementPlanner.planStatement(statement, catalog, parameterRows, time),
+                        Replanning::checksTables));
     }
 
     private StatementPlan.Query planQuery(Session session, String sql, @Nullable Object[] parameters) {
@@ -106,8 +119,18 @@ public final class StatementCache {
         SessionCatalog catalog = new SessionCatalog(session);
         Optional<QueryTemplate> template = templates.getIfPresent(key);
         if (template != null && template.isPresent() && template.get().isCurrent(catalog)) {
-            return runPlanningStep(
-                    session, sql, () -> template.get().planQuery(catalog, parameters, readCurrentTime()));
+            try {
+                StatementPlan.Query plan = runPlanningStep(
+                        session, sql, () -> template.get().planQuery(catalog, parameters, readCurrentTime()));
+                if (Replanning.checksTables(plan, catalog.getTableIds())) {
+                    return plan;
+                }
+            } catch (MergepoolException error) {
+                // Full planning fails likewise, unless the catalog is outdated.
+                if (error.getCode() != ErrorCode.INVALID_ARGUMENT) {
+                    throw error;
+                }
+            }
         }
         StatementPlan.Query plan = (StatementPlan.Query)
                 planStatement(session, sql, Collections.singletonList(parameters), readCurrentTime());
@@ -158,19 +181,11 @@ public final class StatementCache {
         }
     }
 
-    /** Applies {@code action} to the plan, and once more to a new plan if a table turns out to have been dropped or altered. */
+    /** Applies {@code action} to the plan, and again to a new plan if a table turns out to have been dropped or altered. */
     public <T> T runQuery(
             Session session, String sql, @Nullable Object[] parameters, Function<StatementPlan.Query, T> action) {
-        Supplier<T> attempt =
-                () -> startStatement(session, sql, () -> action.apply(planQuery(session, sql, parameters)));
-        try {
-            return attempt.get();
-        } catch (RuntimeException error) {
-            if (!MergepoolException.hasCode(error, ErrorCode.NOT_FOUND)) {
-                throw error;
-            }
-            return attempt.get();
-        }
+        return Replanning.repeatWhileStale(
+                session, () -> startStatement(session, sql, () -> action.apply(planQuery(session, sql, parameters))));
     }
 
     /** Runs a query for each of {@code parameterRows} in turn, as its result is read. Each must have {@code columns}. */
@@ -205,7 +220,6 @@ public final class StatementCache {
     public long executeUpdate(
             Session session,
             StatementCaller caller,
-            UpdateServices services,
             String sql,
             List<@Nullable Object[]> parameterRows,
             BitSet uint64Indexes,
@@ -213,50 +227,39 @@ public final class StatementCache {
         if (parameterRows.isEmpty()) {
             return 0;
         }
-        return caller.access()
-                .runStatement(() -> startStatement(
+        return startStatement(
+                session,
+                sql,
+                () -> runUpdate(
                         session,
+                        caller,
                         sql,
-                        () -> runUpdate(
-                                session,
-                                caller,
-                                services,
-                                sql,
-                                parameterRows,
-                                requestId == null
-                                        ? null
-                                        : Fingerprints.identifyStatement(
-                                                requestId, sql, parameterRows, uint64Indexes))));
+                        parameterRows,
+                        requestId == null
+                                ? null
+                                : Fingerprints.identifyStatement(requestId, sql, parameterRows, uint64Indexes)));
     }
 
     /** @param requestId has the statement's fingerprint */
     private long runUpdate(
             Session session,
             StatementCaller caller,
-            UpdateServices services,
             String sql,
             List<@Nullable Object[]> parameterRows,
             @Nullable RequestId requestId) {
-        Function<Instant, StatementPlan> planner = time -> planStatement(session, sql, parameterRows, time);
-        Optional<String> tableName = parseStatement(session, sql).findDmlTableName();
-        if (tableName.isEmpty()) {
-            return new UpdateExecution(
-                            session,
-                            services,
-                            requestId,
-                            caller.findAttemptNumber(),
-                            caller::readCancellations,
-                            planner.andThen(new UpdateEvaluator(session, sql)::toPlannedUpdate))
-                    .executeUpdate();
-        }
+        String tableName = parseStatement(session, sql)
+                .findChangedTableName()
+                .orElseThrow(
+                        () -> createInvalidArgument("The statement returns rows; run it as a query, not as an update"));
         OptionalLong legacyRowCount = requestId != null && session.warehouse().mayHaveLegacyStatements()
-                ? services.store().findLegacyRowCount(session.tenantName(), requestId)
+                ? legacyStatements.findRowCount(
+                        session.tenantName(), caller.access().getTenantId(), requestId)
                 : OptionalLong.empty();
         return legacyRowCount.orElseGet(() -> new DmlExecution(
                         session,
                         sql,
-                        requestId == null ? null : caller.createWriteAttempt(session, requestId, tableName.get()),
-                        () -> planner.apply(readCurrentTime()))
+                        requestId == null ? null : caller.createWriteAttempt(session, requestId, tableName),
+                        () -> planStatement(session, sql, parameterRows, readCurrentTime()))
                 .commitStatement());
     }
 }

@@ -5,7 +5,7 @@ import io.grpc.stub.StreamObserver;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.Secrets;
-import io.mergepool.frontend.statement.StatementStore;
+import io.mergepool.frontend.migration.LegacyStatements;
 import io.mergepool.node.catalog.Tables;
 import io.mergepool.node.catalog.Tenants;
 import io.mergepool.node.query.GroupQueries;
@@ -54,7 +54,7 @@ public final class AdminGrpcService extends AdminServiceGrpc.AdminServiceImplBas
     private final Tenants tenants;
     private final Tables tables;
     private final TableMaintenance maintenance;
-    private final StatementStore statements;
+    private final LegacyStatements statements;
     private final Peers peers;
     private final ShardHost host;
     private final boolean isFaultInjectionEnabled;
@@ -63,7 +63,7 @@ public final class AdminGrpcService extends AdminServiceGrpc.AdminServiceImplBas
             Tenants tenants,
             Tables tables,
             TableMaintenance maintenance,
-            StatementStore statements,
+            LegacyStatements statements,
             Peers peers,
             ShardHost host,
             boolean isFaultInjectionEnabled) {
@@ -100,7 +100,7 @@ public final class AdminGrpcService extends AdminServiceGrpc.AdminServiceImplBas
             String tenantName = deletion.getTenantName();
             tenants.startDeletion(deletion).ifPresent(tenantId -> {
                 tables.awaitDrops(tenantName);
-                statements.deleteTenantObjects(tenantName, () -> tenants.isBeingDeleted(tenantName, tenantId));
+                statements.deleteTenantObjects(tenantName);
                 tenants.finishDeletion(tenantName, tenantId);
             });
             return EMPTY;

@@ -76,7 +76,7 @@ public final class TableMaintenance {
                     .setCompaction(compaction)
                     .build());
         }
-        return router.executeOperations(table, operations, null).thenApply(results -> {
+        return router.executeOperations(table, operations).thenApply(results -> {
             CompactionProgress.Builder progress = CompactionProgress.newBuilder();
             for (ShardResult result : results.values()) {
                 progress.addTargetSequences(result.getTargetSequence());

@@ -2,12 +2,9 @@ package io.mergepool.node.catalog;
 
 import io.mergepool.query.TenantAccess;
 import io.mergepool.query.Warehouse;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 
 /** One call's credential, checked against this node's copy of the catalog. */
-public record GroupTenantAccess(
-        TenantCredential credential, Warehouse warehouse, Catalog catalog, RunningOperations operations)
+public record GroupTenantAccess(TenantCredential credential, Warehouse warehouse, Catalog catalog)
         implements TenantAccess {
     @Override
     public String getTenantName() {
@@ -27,21 +24,5 @@ public record GroupTenantAccess(
     @Override
     public void checkToken() {
         credential.checkToken(catalog.getSnapshot());
-    }
-
-    @Override
-    public long runStatement(LongSupplier statement) {
-        CompletableFuture<Void> end = new CompletableFuture<>();
-        var _ = operations.runOperation(
-                RunningOperations.selectTenant(getTenantName()),
-                snapshot -> snapshot.hasTenant(getTenantName(), getTenantId()),
-                () -> end);
-        try {
-            catalog.checkLease();
-            checkToken();
-            return statement.getAsLong();
-        } finally {
-            end.complete(null);
-        }
     }
 }

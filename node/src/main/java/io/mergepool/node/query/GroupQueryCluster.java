@@ -9,6 +9,7 @@ import io.mergepool.node.catalog.CatalogSnapshot;
 import io.mergepool.node.membership.BrokenLinks;
 import io.mergepool.node.routing.Peers;
 import io.mergepool.node.rpc.Futures;
+import io.mergepool.protocol.CatalogTable;
 import io.mergepool.protocol.GroupMember;
 import io.mergepool.protocol.QueryNode;
 import io.mergepool.protocol.QueryServiceGrpc;
@@ -83,10 +84,13 @@ public final class GroupQueryCluster implements QueryCluster {
     @Override
     public IntFunction<QueryNode> getOwners(TableDefinition definition) {
         CatalogSnapshot snapshot = catalog.getSnapshot();
-        CatalogSnapshot.Table table = snapshot.getActiveTable(definition);
+        var _ = snapshot.getActiveTable(definition);
+        CatalogTable placement = snapshot.findPlacement(definition.tableId())
+                .orElseThrow(() -> new MergepoolException(
+                        ErrorCode.NOT_OWNER, "Table %s has no placement".formatted(definition.name())));
         // Without a member to ask, this node answers NOT_OWNER and the query is repeated.
         Map<String, QueryNode> nodes = getNodesByName(snapshot);
-        return shardIndex -> nodes.getOrDefault(table.entry().getNodeNames(shardIndex), localNode);
+        return shardIndex -> nodes.getOrDefault(placement.getNodeNames(shardIndex), localNode);
     }
 
     private Map<String, QueryNode> getNodesByName(CatalogSnapshot snapshot) {
@@ -113,7 +117,7 @@ public final class GroupQueryCluster implements QueryCluster {
                 .findTable(tableId)
                 .orElseThrow(() ->
                         new MergepoolException(ErrorCode.NOT_OWNER, "This node has no table with table_id=" + tableId))
-                .getStoredDefinition();
+                .definition();
     }
 
     @Override
@@ -186,20 +190,27 @@ public final class GroupQueryCluster implements QueryCluster {
     @Override
     public long checkNames(Collection<PlanNode.Scan> scans) {
         CatalogSnapshot snapshot = catalog.getSnapshot();
-        scans.forEach(scan -> snapshot.getActiveTable(scan.table()).checkScannedNames(scan));
-        return snapshot.getMessage().getVersion();
+        scans.forEach(scan ->
+                snapshot.checkDefinition(scan.table().tableId(), scan.table().version()));
+        return scans.isEmpty()
+                ? 0
+                : snapshot.getCatalogVersion(scans.iterator().next().table().tenantName());
     }
 
     @Override
     public void checkNamesUnchanged(List<ShardId> shards, long catalogVersion) {
         CatalogSnapshot snapshot = catalog.getSnapshot();
-        if (snapshot.getMessage().getVersion() > catalogVersion
-                && shards.stream()
-                        .flatMap(shard -> snapshot.findTable(shard.getTableId()).stream())
-                        .anyMatch(table -> table.entry().getNamesVersion() > catalogVersion)) {
+        if (shards.stream()
+                .anyMatch(shard -> snapshot.findTable(shard.getTableId())
+                        .filter(table -> table.entry().getDefinitionVersion() <= catalogVersion)
+                        .flatMap(table ->
+                                snapshot.findTenantCatalog(table.definition().tenantName()))
+                        .filter(tenant -> tenant.getTokenVersion() <= catalogVersion)
+                        .isEmpty())) {
             // The coordinator repeats the query after this error, and so checks its names again.
             throw new MergepoolException(
-                    ErrorCode.NOT_OWNER, "A table of the query was altered after catalog_version=" + catalogVersion);
+                    ErrorCode.NOT_OWNER,
+                    "A table of the query or its tenant's token was changed after catalog_version=" + catalogVersion);
         }
     }
 

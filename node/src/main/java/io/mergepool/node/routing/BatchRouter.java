@@ -1,8 +1,8 @@
 package io.mergepool.node.routing;
 
-import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.ErrorReason;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchCodec;
@@ -11,18 +11,20 @@ import io.mergepool.frontend.statement.ProducerPool;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogSnapshot;
 import io.mergepool.node.catalog.TenantCredential;
+import io.mergepool.protocol.CatalogPrecondition;
 import io.mergepool.protocol.CatalogTenant;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRequest;
+import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.IndexQuery;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardBatch;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.ShardOperation;
+import io.mergepool.protocol.TableRead;
 import io.mergepool.protocol.TableWrite;
 import io.mergepool.query.ChangeSet;
 import io.mergepool.query.Session;
-import io.mergepool.query.StaleNameException;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.TableRows;
 import io.mergepool.shard.ShardHost;
@@ -90,10 +92,7 @@ public final class BatchRouter {
 
     private TableWrite encodeWrite(TableRows tableRows, CommitRequest header) {
         TableDefinition table = tableRows.table();
-        TableWrite.Builder write = TableWrite.newBuilder()
-                .setTableId(table.tableId())
-                .setTableName(table.name())
-                .addAllColumnNames(table.listColumnNames());
+        TableWrite.Builder write = TableWrite.newBuilder().setTableId(table.tableId());
         if (tableRows.rows().rowCount() > 0) {
             Map<Integer, ShardBatch> headersByShardIndex = header.getWritesList().stream()
                     .filter(other -> other.getTableId() == table.tableId())
@@ -135,7 +134,9 @@ public final class BatchRouter {
         if (storeRefusal.isPresent() && !writes.isEmpty()) {
             return CompletableFuture.failedFuture(new MergepoolException(ErrorCode.UNAVAILABLE, storeRefusal.get()));
         }
-        CommitRequest.Builder request = header.toBuilder().clearWrites();
+        List<TableDefinition> tables = writes.stream().map(TableRows::table).toList();
+        CommitRequest.Builder request =
+                header.toBuilder().clearWrites().setCatalogPrecondition(createPrecondition(caller, tables, header));
         writes.forEach(write -> request.addWrites(encodeWrite(write, header)));
         RequestId requestId = clientRequestId == null ? producers.acquireRequestId() : clientRequestId;
         request.getRecordBuilder()
@@ -143,10 +144,49 @@ public final class BatchRouter {
                 .setTenantId(caller.tenantId())
                 .mergeRequest(CommitRecords.createIdentity(requestId).build());
         CompletableFuture<CommitOutcome> outcome =
-                sendRequest(writes.stream().map(TableRows::table).toList(), request.build(), clientRequestId != null);
+                sendWhileCurrent(caller, tables, request.build(), clientRequestId != null);
         return clientRequestId == null
                 ? outcome.whenComplete((_, _) -> producers.releaseRequestId(requestId))
                 : outcome;
+    }
+
+    /** Checks the plan of {@code request} against this node's replica. The leader then checks only the edits after that version. */
+    private CatalogPrecondition createPrecondition(
+            TenantCredential caller, List<TableDefinition> tables, CommitRequest request) {
+        CatalogSnapshot snapshot = catalog.getSnapshot();
+        caller.checkToken(snapshot);
+        CatalogPrecondition.Builder precondition = CatalogPrecondition.newBuilder()
+                .setTokenHash(caller.tokenHash())
+                .setCatalogVersion(snapshot.getCatalogVersion(caller.tenantName()));
+        tables.forEach(snapshot::checkNames);
+        List<TableRead> reads = request.getReadSet().getTablesList();
+        reads.forEach(read -> snapshot.checkDefinition(read.getTableId(), read.getTableVersion()));
+        return precondition
+                .addAllReadTableIds(
+                        reads.stream().map(TableRead::getTableId).distinct().toList())
+                .build();
+    }
+
+    /** Sends {@code request} again after an edit that leaves its meaning unchanged, such as the drop of a column that it omits. */
+    private CompletableFuture<CommitOutcome> sendWhileCurrent(
+            TenantCredential caller, List<TableDefinition> tables, CommitRequest request, boolean isClientId) {
+        Context callContext = Context.current();
+        return sendRequest(tables, request, isClientId).exceptionallyCompose(failure -> {
+            MergepoolException error = GrpcErrors.toMergepoolException(failure);
+            if (error.getReason() != ErrorReason.STALE_CATALOG || request.hasCatalogEdit()) {
+                throw error;
+            }
+            CatalogPrecondition precondition = createPrecondition(caller, tables, request);
+            if (precondition.equals(request.getCatalogPrecondition())) {
+                throw error;
+            }
+            return CompletableFuture.completedFuture(request.toBuilder()
+                            .setCatalogPrecondition(precondition)
+                            .build())
+                    .thenComposeAsync(
+                            current -> sendWhileCurrent(caller, tables, current, isClientId),
+                            callContext.fixedContextExecutor(Runnable::run));
+        });
     }
 
     private CompletableFuture<CommitOutcome> sendRequest(
@@ -174,9 +214,7 @@ public final class BatchRouter {
     /** Throws NOT_FOUND if one of {@code tables} is dropped, because the outcome then no longer matters. */
     private MergepoolException convertError(List<TableDefinition> tables, MergepoolException error) {
         tables.forEach(catalog.getSnapshot()::getActiveTable);
-        return error.getCode() == ErrorCode.NOT_FOUND
-                ? StaleNameException.createError(String.valueOf(error.getMessage()))
-                : error;
+        return error;
     }
 
     /** Ends the attempts of one write once they cannot succeed, or its client has gone. */
@@ -214,13 +252,13 @@ public final class BatchRouter {
             if (unavailableShard.isPresent() && (ownerCheck == null || ownerCheck.isDone())) {
                 ShardOperation check = ShardOperation.newBuilder()
                         .setShardIndex(unavailableShard.get().getShardIndex())
-                        .setCheck(ByteString.EMPTY)
+                        .setCheck(Empty.getDefaultInstance())
                         .build();
                 tables.stream()
                         .filter(table ->
                                 table.tableId() == unavailableShard.get().getTableId())
                         .forEach(table -> callContext.run(
-                                () -> ownerCheck = ownerRouter.executeOperations(table, List.of(check), null)));
+                                () -> ownerCheck = ownerRouter.executeOperations(table, List.of(check))));
             }
         }
     }

@@ -2,11 +2,9 @@ package io.mergepool.node.routing;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.format.TableSchema;
 import io.mergepool.node.catalog.CatalogSnapshot;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.node.rpc.ShardErrors;
-import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardCompaction;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.ShardOperation;
@@ -14,8 +12,6 @@ import io.mergepool.protocol.ShardOperations;
 import io.mergepool.protocol.ShardResult;
 import io.mergepool.protocol.ShardResults;
 import io.mergepool.shard.ShardHost;
-import io.mergepool.storage.ShardSnapshot;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -31,18 +27,10 @@ public final class LocalShardOwner implements ShardOwner {
 
     @Override
     public CompletableFuture<ShardResults> executeOperations(ShardOperations request) {
-        List<CompletableFuture<ShardResult>> results = new ArrayList<>(request.getOperationsCount());
-        ShardOperation previous = ShardOperation.getDefaultInstance();
-        for (ShardOperation received : request.getOperationsList()) {
-            ShardOperation operation = received.getOperationCase() == ShardOperation.OperationCase.OPERATION_NOT_SET
-                    ? previous.toBuilder()
-                            .setShardIndex(received.getShardIndex())
-                            .build()
-                    : received;
-            previous = operation;
-            results.add(Futures.startOperation(() -> executeOperation(request, operation))
-                    .exceptionally(ShardErrors::createResult));
-        }
+        List<CompletableFuture<ShardResult>> results = request.getOperationsList().stream()
+                .map(operation -> Futures.startOperation(() -> executeOperation(request, operation))
+                        .exceptionally(ShardErrors::createResult))
+                .toList();
         return Futures.collectResults(results)
                 .thenApply(list -> ShardResults.newBuilder()
                         .setCallId(request.getCallId())
@@ -52,31 +40,13 @@ public final class LocalShardOwner implements ShardOwner {
 
     private CompletableFuture<ShardResult> executeOperation(ShardOperations request, ShardOperation operation) {
         ShardId shard = CatalogSnapshot.createShardId(request.getTableId(), operation.getShardIndex());
-        RequestId requestId = request.hasRequestId() ? request.getRequestId() : null;
         return switch (operation.getOperationCase()) {
-            case MUTATION, CHECKED_MUTATION ->
-                throw new MergepoolException(ErrorCode.INVALID_ARGUMENT, "Unknown shard operation");
-            case CHECK, OUTCOME_REQUEST_ID ->
-                host.awaitAcknowledgedWrites(List.of(shard)).thenApply(_ -> ShardResult.getDefaultInstance());
+            case CHECK -> host.awaitAcknowledgedWrites(List.of(shard)).thenApply(_ -> ShardResult.getDefaultInstance());
             case PRODUCER_ID ->
                 host.findLastBatchNumber(shard, operation.getProducerId())
                         .thenApply(batchNumber -> ShardResult.newBuilder()
                                 .setLastBatchNumber(batchNumber)
                                 .build());
-            case SEQUENCE_REQUEST ->
-                host.awaitAcknowledgedWrites(List.of(shard)).thenApply(_ -> {
-                    try (ShardSnapshot snapshot = host.acquireSnapshot(shard)) {
-                        return ShardResult.newBuilder()
-                                .setLastSequence(snapshot.getLastSequence())
-                                .build();
-                    }
-                });
-            case EXTENDED_SCHEMA ->
-                host.extendSchema(shard, TableSchema.fromMessage(operation.getExtendedSchema()))
-                        .thenApply(_ -> ShardResult.getDefaultInstance());
-            case DROPPED_PARTITIONS ->
-                host.dropPartitions(shard, operation.getDroppedPartitions(), request.getRequestId())
-                        .thenApply(_ -> ShardResult.getDefaultInstance());
             case COMPACTION -> requestCompaction(shard, operation.getCompaction());
             case OPERATION_NOT_SET ->
                 throw new MergepoolException(ErrorCode.INVALID_ARGUMENT, "Unknown shard operation");

@@ -1,6 +1,5 @@
 package io.mergepool.node.routing;
 
-import com.google.common.collect.Lists;
 import io.grpc.Context;
 import io.mergepool.common.Backoff;
 import io.mergepool.common.ErrorCode;
@@ -10,11 +9,9 @@ import io.mergepool.node.catalog.CatalogSnapshot;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.node.rpc.ShardErrors;
 import io.mergepool.protocol.GroupMember;
-import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardOperation;
 import io.mergepool.protocol.ShardOperations;
 import io.mergepool.protocol.ShardResult;
-import io.mergepool.query.ShardOutcome;
 import io.mergepool.query.TableDefinition;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,7 +26,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToIntFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests to the owners of shards. While a shard is moving or its owner is unreachable, it reads the placement
@@ -45,23 +41,16 @@ public final class ShardRouter {
     /** For each tenant. An operation through its owner costs several times as much as a piece of a direct append. */
     private static final int MAX_RUNNING_OPERATION_COUNT = 1024;
 
-    /** For each tenant: the encoded size of the large UPDATE and DELETE statements in flight, counted for each shard. */
-    static final int MAX_RUNNING_MUTATION_BYTES = 4 << 20;
-
-    private static final int MAX_SMALL_MUTATION_BYTES = 16 << 10;
-
     private final Catalog catalog;
     private final Peers peers;
     private final String nodeId;
     private final ShardOwner localOwner;
     private final Executor executor;
     private final OperationWindows operationWindows;
-    private final OperationWindows mutationWindows;
     private final AtomicInteger waitingRequestCount = new AtomicInteger();
 
     public ShardRouter(Catalog catalog, Peers peers, String nodeId, ShardOwner localOwner, Executor executor) {
         this.executor = executor;
-        this.mutationWindows = new OperationWindows(MAX_RUNNING_MUTATION_BYTES, executor);
         this.operationWindows = new OperationWindows(MAX_RUNNING_OPERATION_COUNT, executor);
         this.catalog = catalog;
         this.peers = peers;
@@ -72,59 +61,20 @@ public final class ShardRouter {
     /**
      * Executes at most one operation per shard and returns the results by shard index. If any fails, the future fails,
      * but only after every operation has ended.
-     *
-     * @param requestId required for operations that change rows, because they may be repeated
      */
     public CompletableFuture<NavigableMap<Integer, ShardResult>> executeOperations(
-            TableDefinition table, List<ShardOperation> operations, @Nullable RequestId requestId) {
-        return collectResults(table, operations, requestId).thenApply(results -> {
-            List<ShardOutcome> outcomes =
-                    results.values().stream().map(ShardErrors::getOutcome).toList();
-            ShardOutcome.checkOutcomes(
-                    outcomes, requestId != null && outcomes.stream().anyMatch(ShardRouter::mayBeApplied));
-            return results;
-        });
-    }
-
-    /** A shard that cannot be opened may have applied the operation before, because a partition drop reopens it. */
-    private static boolean mayBeApplied(ShardOutcome outcome) {
-        MergepoolException error = outcome.error();
-        return error == null
-                ? outcome.isComplete()
-                : error.getCode() == ErrorCode.CORRUPT_DATA || error.getCode() == ErrorCode.INTERNAL;
-    }
-
-    /** Like {@link #executeOperations}, but a result may hold an error that its shard's owner returned. */
-    CompletableFuture<NavigableMap<Integer, ShardResult>> collectResults(
-            TableDefinition table, List<ShardOperation> operations, @Nullable RequestId requestId) {
-        ShardOperations.Builder template =
-                ShardOperations.newBuilder().setTableId(table.tableId()).setTableName(table.name());
-        if (requestId != null) {
-            template.setRequestId(requestId).addAllColumnNames(table.listColumnNames());
-        }
-        int maxBytes = operations.stream()
-                .mapToInt(ShardRouter::countMutationBytes)
-                .max()
-                .orElse(0);
-        if ((long) maxBytes * operations.size() <= MAX_SMALL_MUTATION_BYTES) {
-            return startOperations(table, template.build(), operations);
-        }
-        // Every shard may get a copy of a large statement, and its owner holds each copy in decoded form.
-        List<CompletableFuture<NavigableMap<Integer, ShardResult>>> calls = new ArrayList<>();
-        for (List<ShardOperation> group :
-                Lists.partition(operations, Math.max(1, MAX_RUNNING_MUTATION_BYTES / 2 / maxBytes))) {
-            calls.add(mutationWindows.runRequest(
-                    table.tenantName(),
-                    maxBytes * group.size(),
-                    () -> startOperations(table, template.build(), group)));
-        }
-        return Futures.collectResults(calls).thenApply(ShardRouter::combineResults);
-    }
-
-    private static int countMutationBytes(ShardOperation operation) {
-        return operation.getMutation().size()
-                + operation.getCheckedMutation().size()
-                + operation.getCheck().size();
+            TableDefinition table, List<ShardOperation> operations) {
+        ShardOperations template =
+                ShardOperations.newBuilder().setTableId(table.tableId()).build();
+        return operationWindows
+                .runRequest(
+                        table.tenantName(),
+                        operations.size(),
+                        () -> sendOperations(table, template, operations, new Retry(table)))
+                .thenApply(results -> {
+                    results.values().forEach(ShardErrors::checkResult);
+                    return results;
+                });
     }
 
     private static NavigableMap<Integer, ShardResult> combineResults(List<NavigableMap<Integer, ShardResult>> parts) {
@@ -133,21 +83,12 @@ public final class ShardRouter {
         return results;
     }
 
-    private CompletableFuture<NavigableMap<Integer, ShardResult>> startOperations(
-            TableDefinition table, ShardOperations template, List<ShardOperation> operations) {
-        return operationWindows.runRequest(
-                table.tenantName(),
-                operations.size(),
-                () -> sendOperations(table, template, operations, new Retry(table)));
-    }
-
     private CompletableFuture<NavigableMap<Integer, ShardResult>> sendOperations(
             TableDefinition table, ShardOperations template, List<ShardOperation> operations, Retry retry) {
         List<CompletableFuture<NavigableMap<Integer, ShardResult>>> calls = new ArrayList<>();
         groupByOwner(table, operations, ShardOperation::getShardIndex).forEach((owner, ownerOperations) -> {
-            ShardOperations request = template.toBuilder()
-                    .addAllOperations(omitRepeatedContent(ownerOperations))
-                    .build();
+            ShardOperations request =
+                    template.toBuilder().addAllOperations(ownerOperations).build();
             calls.add(owner.executeOperations(request).handle((response, error) -> {
                 NavigableMap<Integer, ShardResult> results = new TreeMap<>();
                 for (int index = 0; index < ownerOperations.size(); index++) {
@@ -181,30 +122,15 @@ public final class ShardRouter {
         });
     }
 
-    /** A statement of several MiB for each of an owner's shards would exceed the size limit of a message. */
-    private static List<ShardOperation> omitRepeatedContent(List<ShardOperation> operations) {
-        List<ShardOperation> result = new ArrayList<>(operations);
-        for (int index = 1; index < operations.size(); index++) {
-            ShardOperation operation = operations.get(index);
-            if (operations.get(index - 1).toBuilder()
-                    .setShardIndex(operation.getShardIndex())
-                    .build()
-                    .equals(operation)) {
-                result.set(index, operation.toBuilder().clearOperation().build());
-            }
-        }
-        return result;
-    }
-
     private <T> Map<ShardOwner, List<T>> groupByOwner(
             TableDefinition definition, List<T> items, ToIntFunction<T> getShardIndex) {
         CatalogSnapshot snapshot = catalog.getSnapshot();
-        CatalogSnapshot.Table table = snapshot.getActiveTable(definition);
+        var _ = snapshot.getActiveTable(definition);
         Map<ShardOwner, List<T>> groups = new LinkedHashMap<>();
 
         for (T item : items) {
             // Without a member to ask, the local owner answers NOT_OWNER and the request is repeated.
-            ShardOwner owner = snapshot.findMember(table.entry().getNodeNames(getShardIndex.applyAsInt(item)))
+            ShardOwner owner = snapshot.findOwner(definition.tableId(), getShardIndex.applyAsInt(item))
                     .filter(member -> !member.getNodeId().equals(nodeId))
                     .<ShardOwner>map(member -> getConnection(snapshot, member))
                     .orElse(localOwner);

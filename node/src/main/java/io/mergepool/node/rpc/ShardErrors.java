@@ -4,7 +4,6 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.ShardResult;
-import io.mergepool.query.ShardOutcome;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -30,16 +29,6 @@ public final class ShardErrors {
                 result.getErrorMessage(),
                 null,
                 Duration.ofMillis(result.getRetryAfterMillis()));
-    }
-
-    public static ShardOutcome getOutcome(ShardResult result) {
-        MergepoolException error = getError(result);
-        return new ShardOutcome(
-                result.getChangedRowCount(),
-                error == null && !result.getHasNextPart(),
-                error,
-                result.getSkippedRowCount(),
-                result.getSkippedKeysList());
     }
 
     public static void checkResult(ShardResult result) {

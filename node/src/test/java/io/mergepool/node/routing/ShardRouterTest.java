@@ -3,8 +3,6 @@ package io.mergepool.node.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.Iterables;
-import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -13,59 +11,20 @@ import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
 import io.mergepool.node.catalog.Catalog;
-import io.mergepool.protocol.CatalogTable;
+import io.mergepool.node.catalog.TestCatalogs;
 import io.mergepool.protocol.ShardOperation;
-import io.mergepool.protocol.ShardResult;
-import io.mergepool.protocol.ShardResults;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.store.InMemoryObjectStore;
-import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class ShardRouterTest {
     @AutoClose
     private final ThreadEventLoop loop = new ThreadEventLoop("catalog", Throwable::printStackTrace);
-
-    @Test
-    void sendsFewCopiesOfLargeMutationAtATime() {
-        Catalog catalog = new Catalog("g", new InMemoryObjectStore(), loop);
-        TableDefinition table = createTable(catalog);
-        ByteString mutation = ByteString.copyFrom(new byte[ShardRouter.MAX_RUNNING_MUTATION_BYTES / 2]);
-        Queue<CompletableFuture<ShardResults>> calls = new ArrayDeque<>();
-        ShardOwner owner = request -> {
-            assertThat(request.getOperationsCount()).isEqualTo(1);
-            calls.add(new CompletableFuture<>());
-            return Iterables.getLast(calls);
-        };
-
-        var results = new ShardRouter(catalog, null, "node", owner, Runnable::run)
-                .executeOperations(
-                        table,
-                        IntStream.range(0, table.shardCount())
-                                .mapToObj(index -> ShardOperation.newBuilder()
-                                        .setShardIndex(index)
-                                        .setCheck(mutation)
-                                        .build())
-                                .toList(),
-                        null);
-
-        while (!calls.isEmpty()) {
-            assertThat(calls).hasSizeLessThanOrEqualTo(2);
-            calls.remove()
-                    .complete(ShardResults.newBuilder()
-                            .addResults(ShardResult.getDefaultInstance())
-                            .build());
-        }
-        assertThat(results.join()).hasSize(table.shardCount());
-    }
 
     @Test
     void stopsRetryingWhenTheClientCancelsItsCall() {
@@ -83,7 +42,7 @@ class ShardRouterTest {
             ShardRouter router = new ShardRouter(catalog, null, "node", owner, Runnable::run);
 
             assertThatThrownBy(() -> callContext.call(
-                            () -> router.executeOperations(table, List.of(ShardOperation.getDefaultInstance()), null)
+                            () -> router.executeOperations(table, List.of(ShardOperation.getDefaultInstance()))
                                     .join()))
                     .hasMessageContaining("Scripted refusal");
         }
@@ -91,18 +50,9 @@ class ShardRouterTest {
     }
 
     private static TableDefinition createTable(Catalog catalog) {
-        TableSchema schema =
-                new TableSchema(List.of(new Column("id", ColumnType.BIGINT, false)), List.of(0), OptionalInt.empty());
-        CatalogTable entry = CatalogTable.newBuilder()
-                .setTableId(1)
-                .setName("items")
-                .setSchema(schema.toMessage())
-                .addAllNodeNames(Collections.nCopies(10, "absent"))
-                .build();
-        return catalog.updateCatalog((_, builder) -> builder.addTables(entry))
-                .join()
-                .listTables()
-                .getFirst()
-                .definition();
+        return TestCatalogs.createTable(
+                catalog,
+                new TableSchema(List.of(new Column("id", ColumnType.BIGINT, false)), List.of(0), OptionalInt.empty()),
+                10);
     }
 }

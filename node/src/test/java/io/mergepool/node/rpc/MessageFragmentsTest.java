@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.mergepool.common.GrpcServers;
-import io.mergepool.protocol.ShardOperation;
+import io.mergepool.protocol.LogEntry;
+import io.mergepool.protocol.LogRequest;
+import io.mergepool.protocol.OwnerAppend;
 import io.mergepool.protocol.ShardOperations;
 import java.util.List;
 import java.util.Objects;
@@ -20,7 +22,10 @@ class MessageFragmentsTest {
             new SplittableRandom(sizeBytes).nextBytes(content);
             ShardOperations request = ShardOperations.newBuilder()
                     .setCallId(sizeBytes)
-                    .addOperations(ShardOperation.newBuilder().setMutation(UnsafeByteOperations.unsafeWrap(content)))
+                    .setLogRequest(LogRequest.newBuilder()
+                            .setOwnerAppend(OwnerAppend.newBuilder()
+                                    .addEntries(
+                                            LogEntry.newBuilder().setRows(UnsafeByteOperations.unsafeWrap(content)))))
                     .build();
 
             List<ShardOperations> messages = MessageFragments.splitRequest(request);

@@ -1,6 +1,5 @@
 package io.mergepool.query.plan;
 
-import io.mergepool.format.TableSchema;
 import io.mergepool.query.expression.Expression;
 import java.util.Map;
 import java.util.TreeMap;
@@ -8,13 +7,11 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
- * An UPDATE or DELETE as a pure function of one row. Its expressions refer to the columns of the table and, from {@link
- * #FIRST_ARGUMENT_INDEX} on, to arguments that are given for each key.
+ * An UPDATE or DELETE as a pure function of one row.
  *
  * @param assignments the new values, of their columns' types, by column index; empty for DELETE
  */
 public record RowChange(Expression condition, Map<Integer, Expression> assignments) {
-    public static final int FIRST_ARGUMENT_INDEX = TableSchema.MAX_COLUMN_COUNT;
 
     public RowChange mapExpressions(UnaryOperator<Expression> mapper) {
         Map<Integer, Expression> mapped = new TreeMap<>(assignments);

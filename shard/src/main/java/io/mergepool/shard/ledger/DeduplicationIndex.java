@@ -135,23 +135,8 @@ public final class DeduplicationIndex {
     public CompletableFuture<Long> findValue(IndexQuery query) {
         return loadCheckpoint().thenCompose(_ -> {
             RequestLedger ledger = getLedger(IndexEntries.hashTenant(query.getTenantName(), query.getTenantId()));
-            if (query.hasRequest()) {
-                return findRowCount(
-                        ledger,
-                        new RequestLookup(IndexEntries.createOutcomeKey(query.getRequest())
-                                .build()));
-            }
             return ledger.findLastBatchNumber(IndexEntries.hashProducer(query.getLastBatchNumber()));
         });
-    }
-
-    private CompletableFuture<Long> findRowCount(RequestLedger ledger, RequestLookup lookup) {
-        CompletableFuture<Void> read = ledger.readRuns(lookup);
-        if (read != null) {
-            return store.continueOnLoop(read).thenCompose(_ -> findRowCount(ledger, lookup));
-        }
-        RequestOutcome outcome = ledger.findOutcome(lookup);
-        return CompletableFuture.completedFuture(outcome == null ? LedgerRuns.ABSENT : outcome.changedRowCount());
     }
 
     /** Only a checkpoint removes expired requests and stores the ledgers' clocks, so an idle index needs some too. */

@@ -19,8 +19,6 @@ import java.util.List;
 final class IndexEntries {
     /** In place of a table id. */
     private static final long ALL_STATEMENTS = 0;
-    /** In place of a row count. */
-    private static final long USES_STATEMENT_RECORD = 1L << 41;
 
     private IndexEntries() {}
 
@@ -59,7 +57,7 @@ final class IndexEntries {
         }
         RequestIdentity request = record.getRequest();
         ProducerState entry = createOutcomeKey(request)
-                .setChangedRowCount(outcome.getUsesStatementRecord() ? USES_STATEMENT_RECORD : outcome.getRowCount())
+                .setChangedRowCount(outcome.getRowCount())
                 .build();
         // A statement's other entries only raise the producer's number for its table.
         return request.hasTableId()
@@ -70,12 +68,6 @@ final class IndexEntries {
                                 .build(),
                         createKey(request, hashTableName(record.getTableName()), entry.getRequestHash())
                                 .build());
-    }
-
-    static CommitOutcome decodeOutcome(long value) {
-        CommitOutcome.Builder outcome = CommitOutcome.newBuilder();
-        return (value == USES_STATEMENT_RECORD ? outcome.setUsesStatementRecord(true) : outcome.setRowCount(value))
-                .build();
     }
 
     /** Returns the entry that holds the outcome of {@code request}, without that outcome. */

@@ -51,7 +51,9 @@ public final class RepeatCheck {
     public @Nullable CommitOutcome findOutcome() {
         RequestOutcome outcome = index.getLedger(tenantHash).findOutcome(outcomeLookup);
         if (outcome != null) {
-            return IndexEntries.decodeOutcome(outcome.changedRowCount());
+            return CommitOutcome.newBuilder()
+                    .setRowCount(outcome.changedRowCount())
+                    .build();
         }
         FailedAttempts failures = findFailures();
         return failures.getFailureCount() > record.getCheckedFailureCount()

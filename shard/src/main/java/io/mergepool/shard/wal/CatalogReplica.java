@@ -66,13 +66,6 @@ final class CatalogReplica {
         });
     }
 
-    /** Starts an update if the replica lacks {@code version}. */
-    void handleLeaderVersion(long version) {
-        if (version > publishedVersion) {
-            startFetch();
-        }
-    }
-
     /** Thread-safe. See {@link io.mergepool.shard.catalog.TenantCatalogs#readCatalog}. */
     CompletableFuture<StreamCatalog> readCatalog() {
         CompletableFuture<StreamCatalog> read = new CompletableFuture<>();

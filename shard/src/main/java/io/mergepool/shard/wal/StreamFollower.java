@@ -180,10 +180,9 @@ final class StreamFollower {
         isFullFetchDue &= !isFull;
         hasDeferredFullFetch = isFullFetchDue;
         waitingShards.clear();
-        CompletableFuture<LogResponse> response =
-                connection.callLeader(LogRequest.newBuilder().setFetch(fetch));
+        // A query may read any position that a shard has reached, and checks its plan against the replica.
         CompletableFuture<LogResponse> call =
-                fetch.getIsForRead() ? response.thenCompose(catalog::awaitVersion) : response;
+                connection.callLeader(LogRequest.newBuilder().setFetch(fetch)).thenCompose(catalog::awaitVersion);
         if (call.isDone()) {
             finishFetch(shardFetches, call);
         } else {
@@ -221,7 +220,7 @@ final class StreamFollower {
         byteOffset += Math.max(0, response.getStoredBytes() - leaderStoredBytes);
         leaderStoredBytes = response.getStoredBytes();
         storeRefusal = response.getStoreRefusal();
-        catalog.handleLeaderVersion(response.getCatalogVersion());
+
         ListMultimap<ShardId, LogSection> sections = Multimaps.index(response.getSectionsList(), LogSection::getShard);
         for (int index = 0; index < shardFetches.size(); index++) {
             ShardFetch fetch = shardFetches.get(index);

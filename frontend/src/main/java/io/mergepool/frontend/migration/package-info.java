@@ -1,0 +1,2 @@
+/** Recognizes the statements of releases before format version 4. */
+package io.mergepool.frontend.migration;
