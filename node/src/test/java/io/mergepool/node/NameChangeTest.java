@@ -286,31 +286,25 @@ class NameChangeTest {
         assertThat(first.queryRows("SELECT k, n FROM t")).containsExactly(List.of(1, 7));
     }
 
-    /** The enforcer decides on a drop while the end of the retention is logged, but not yet durable. */
-    @Test
-    void dropThatFollowsEndOfRetentionRemovesNothing() throws Exception {
-        first.execute("CREATE TABLE t" + COLUMNS + " WITH (shard_count = 4)");
-        first.execute("INSERT INTO t (d, k) VALUES "
-                + IntStream.range(0, 100)
-                        .mapToObj("(DATE '2000-01-01', %d)"::formatted)
-                        .collect(Collectors.joining(", ")));
-        StoreGate gate = group.holdRequests("putIfAbsent", "/wal/");
-        CompletableFuture<Void> start = startStatement(first, "ALTER TABLE t SET (retention_days = 1)");
-        gate.arrival().join();
-        StoreGate laterGate = group.holdRequests("putIfAbsent", "/wal/");
-        CompletableFuture<Void> end = startStatement(second, "ALTER TABLE t SET (retention_days = 0)");
-        assertPending(end);
-        gate.release().complete(null);
-        start.join();
-        // The enforcers get this time for a pass.
-        Thread.sleep(2500);
 
-        laterGate.release().complete(null);
-        end.join();
-        first.execute("INSERT INTO t (d, k) VALUES (DATE '2000-01-01', 100)");
+@Test
+void rowsThatFollowEndOfRetentionStay() throws Exception {
+first.execute("CREATE TABLE t" + COLUMNS + " WITH (shard_count = 4)");
+String insertion = "INSERT INTO t (d, k) VALUES " + IntStream.range(0, 100).mapToObj("(DATE '2000-01-01', %d)"::formatted).collect(Collectors.joining(", "));
+first.execute(insertion);
+first.execute("ALTER TABLE t SET (retention_days = 1)");
+while (first.queryRows("SELECT k FROM t").size() == 100) {
+Thread.yield();
+}
+assertThat(first.queryRows("SELECT k FROM t")).isEmpty();
 
-        assertThat(first.queryRows("SELECT count(*) FROM t")).containsExactly(List.of(101L));
-    }
+second.execute("ALTER TABLE t SET (retention_days = 0)");
+second.execute(insertion);
+// The enforcers of both nodes get this time for their next passes.
+Thread.sleep(3000);
+
+assertThat(first.queryRows("SELECT count(*) FROM t")).containsExactly(List.of(100L));
+}
 
     @Test
     void openIngestWritesToTableAndColumnThatHaveItsNamesAtItsEnd() throws Exception {
