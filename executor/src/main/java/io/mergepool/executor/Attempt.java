@@ -327,7 +327,10 @@ final class Attempt {
 
     private ReportAttemptRequest createReport(
             ReportAttemptRequest.Outcome outcome, Checkpoint checkpoint, String cause) {
+        MergeRunner.StoreWaits waits = merge == null ? new MergeRunner.StoreWaits(0, 0) : merge.getStoreWaits();
         return ReportAttemptRequest.newBuilder()
+                .setDownloadWaitNanos(waits.downloadNanos())
+                .setUploadWaitNanos(waits.uploadNanos())
                 .setToken(grant.getToken())
                 .setOutcome(outcome)
                 .setCheckpoint(checkpoint)

@@ -16,9 +16,16 @@ public interface MergeRunner {
      */
     record MergeProgress(long counter, double fraction, Checkpoint checkpoint, long startupMillis) {}
 
+    /** The time for which a merge has waited for the store. */
+    record StoreWaits(long downloadNanos, long uploadNanos) {}
+
     /** A running merge. Thread-safe. */
     interface MergeTask {
         MergeProgress getProgress();
+
+        default StoreWaits getStoreWaits() {
+            return new StoreWaits(0, 0);
+        }
 
         /** Asks the merge to finish its current file early and return an incomplete checkpoint. */
         void interrupt();

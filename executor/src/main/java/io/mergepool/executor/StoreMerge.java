@@ -12,6 +12,7 @@ import io.mergepool.store.ObjectStore;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /** One merge between objects in the store. {@link #run} blocks its thread; the MergeTask methods are thread-safe. */
@@ -29,6 +30,8 @@ final class StoreMerge implements MergeRunner.MergeTask, MergeEnvironment {
     private final CompletableFuture<Checkpoint> result = new CompletableFuture<>();
     private final CompletableFuture<Void> finalUploadStart = new CompletableFuture<>();
     private final long startNanos = System.nanoTime();
+    private final AtomicLong downloadWaitNanos = new AtomicLong();
+    private final AtomicLong uploadWaitNanos = new AtomicLong();
     private volatile long startupMillis;
     private volatile boolean isInterrupted;
     private volatile long mergeCounter;
@@ -53,7 +56,7 @@ final class StoreMerge implements MergeRunner.MergeTask, MergeEnvironment {
                             spillDirectory,
                             this)
                     .run();
-            outputs.awaitUploads();
+            timeUploads(outputs::awaitUploads);
             store.getPendingRequests().join();
             result.complete(checkpoint);
         } catch (RuntimeException | Error error) {
@@ -101,7 +104,23 @@ final class StoreMerge implements MergeRunner.MergeTask, MergeEnvironment {
         if (checkpoint.getIsComplete()) {
             finalUploadStart.complete(null);
         }
-        outputs.uploadFiles(files, checkpoint);
+        timeUploads(() -> outputs.uploadFiles(files, checkpoint));
+    }
+
+    private void timeUploads(Runnable uploads) {
+        long uploadStartNanos = System.nanoTime();
+        uploads.run();
+        uploadWaitNanos.addAndGet(System.nanoTime() - uploadStartNanos);
+    }
+
+    @Override
+    public void recordReadWait(long waitNanos) {
+        downloadWaitNanos.addAndGet(waitNanos);
+    }
+
+    @Override
+    public MergeRunner.StoreWaits getStoreWaits() {
+        return new MergeRunner.StoreWaits(downloadWaitNanos.get(), uploadWaitNanos.get());
     }
 
     @Override

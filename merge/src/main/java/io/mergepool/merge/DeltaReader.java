@@ -128,7 +128,7 @@ final class DeltaReader {
     }
 
     private Deque<Block> parseFile(Read read) {
-        byte[] data = RemoteFile.awaitData(read.data, read.file.getSizeBytes());
+        byte[] data = RemoteFile.awaitData(read.data, read.file.getSizeBytes(), environment);
         parsedFiles.addLast(data);
         List<EncodedBatch> batches = DeltaFile.readBlocks(data, Math.toIntExact(read.file.getSizeBytes()));
         long firstSequence = read.file.getIsStaged() ? read.file.getMinSequence() : DeltaFile.getFirstSequence(data);

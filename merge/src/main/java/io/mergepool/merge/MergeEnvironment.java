@@ -30,6 +30,9 @@ public interface MergeEnvironment {
      */
     boolean reportProgress(long progressCounter, double progressFraction);
 
+    /** Called after the merge has waited {@code waitNanos} for a read. */
+    default void recordReadWait(long waitNanos) {}
+
     /** The merger takes the arrays of its outputs from this pool, and releases those of its reads to it. */
     default BufferPool getBufferPool() {
         return BufferPool.UNPOOLED;

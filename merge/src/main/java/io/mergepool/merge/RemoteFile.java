@@ -66,13 +66,18 @@ final class RemoteFile implements RandomAccessSource {
         if (entry == null || position + length > entry.getKey() + entry.getValue().length) {
             entry = Map.entry(position, new Range(length, environment.readRange(metadata, position, length)));
         }
-        byte[] data = awaitData(entry.getValue().data, entry.getValue().length);
+        byte[] data = awaitData(entry.getValue().data, entry.getValue().length, environment);
         return new ByteInput(data, (int) (position - entry.getKey()), length);
     }
 
     /** Returns the result of a read, or throws its failure. */
-    static byte[] awaitData(CompletableFuture<byte[]> read, long expectedLength) {
+    static byte[] awaitData(CompletableFuture<byte[]> read, long expectedLength, MergeEnvironment environment) {
         try {
+            if (!read.isDone()) {
+                long startNanos = System.nanoTime();
+                read.get();
+                environment.recordReadWait(System.nanoTime() - startNanos);
+            }
             byte[] data = read.get();
             if (data.length < expectedLength) {
                 throw new MergepoolException(

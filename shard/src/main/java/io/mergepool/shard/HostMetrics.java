@@ -2,6 +2,7 @@ package io.mergepool.shard;
 
 import io.mergepool.protocol.JobStatus;
 import io.mergepool.protocol.NodeStatus;
+import io.mergepool.shard.compaction.InstallLatency;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -13,7 +14,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
-/** The meters of one host. Thread-safe. */
+/** The meters of one host. Thread-safe, except for installLatency. */
 public final class HostMetrics {
     public final Counter acknowledgedRows;
     public final Counter refusedWrites;
@@ -32,6 +33,7 @@ public final class HostMetrics {
     public final Counter takeovers;
     public final Timer logAppendDuration;
     public final Timer installDuration;
+    public final InstallLatency installLatency;
 
     private final MeterRegistry registry;
     private final List<Gauge> gauges = new ArrayList<>();
@@ -55,6 +57,7 @@ public final class HostMetrics {
         takeovers = registry.counter("mergepool.takeovers");
         logAppendDuration = registry.timer("mergepool.wal.append");
         installDuration = registry.timer("mergepool.install");
+        installLatency = new InstallLatency(registry);
     }
 
     void registerGauges(Supplier<NodeStatus> status, BooleanSupplier isLeaseValid) {

@@ -2,6 +2,7 @@ package io.mergepool.bench.run;
 
 import io.mergepool.bench.workload.Phase;
 import io.mergepool.bench.workload.Workload;
+import io.mergepool.common.InstallStepSummary;
 import io.mergepool.protocol.NodeStatus;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,9 @@ final class BacklogMonitor {
     private final RestartingCounter installedJobs = new RestartingCounter();
     private final RestartingCounter mergeOutputRows = new RestartingCounter();
     private final RestartingCounter refusedWrites = new RestartingCounter();
+    /** The statuses of the scored phases, with only their install steps. */
+    private final List<NodeStatus> scoredStatuses = new ArrayList<>();
+
     private long peakBacklogRows;
 
     BacklogMonitor(Workload workload, Failures failures) {
@@ -46,6 +50,11 @@ final class BacklogMonitor {
         installedJobs.addSample(name, status.getInstalledJobCount());
         mergeOutputRows.addSample(name, status.getMergeOutputRowCount());
         Phase phase = workload.findPhase(seconds);
+        if (phase.isScored()) {
+            scoredStatuses.add(NodeStatus.newBuilder()
+                    .addAllInstallSteps(status.getInstallStepsList())
+                    .build());
+        }
         if (refusedWrites.addSample(name, status.getRefusedWriteCount()) > 0
                 && !phase.allowBackpressure()
                 && !previousPhase.allowBackpressure()) {
@@ -106,6 +115,10 @@ final class BacklogMonitor {
 
     synchronized long getPeakBacklogRows() {
         return peakBacklogRows;
+    }
+
+    synchronized List<InstallStepSummary> summarizeInstallSteps() {
+        return InstallStepSummary.summarizeNodes(scoredStatuses);
     }
 
     long getInstalledJobCount() {

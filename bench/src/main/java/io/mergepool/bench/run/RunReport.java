@@ -1,6 +1,7 @@
 package io.mergepool.bench.run;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.mergepool.common.InstallStepSummary;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ public record RunReport(
         double longestGeneratorPauseMs,
         double writeAmplification,
         long peakBacklogRows,
+        List<InstallStepSummary> installSteps,
         double backlogGrowthFraction,
         int backlogAuditCount,
         @Nullable Storage storage,

@@ -283,6 +283,7 @@ public final class WorkloadRunner {
                 TimeSeries.roundFigure(
                         (double) backlog.getMergeOutputRowCount() / Math.max(1, statistics.getOperationCount())),
                 backlog.getPeakBacklogRows(),
+                backlog.summarizeInstallSteps(),
                 TimeSeries.roundFigure(backlog.computeGrowthFraction()),
                 audit.getAuditCount(),
                 storage.summarizeSamples().orElse(null),

@@ -2,6 +2,7 @@ package io.mergepool.scheduler.dashboard;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import io.mergepool.common.InstallStepSummary;
 import io.mergepool.common.TenantBacklogSummary;
 import io.mergepool.protocol.ExecutorStatus;
 import io.mergepool.protocol.JobDescriptor;
@@ -28,6 +29,7 @@ record DashboardData(
         List<HistoryEntry> history,
         List<TenantEntry> tenants,
         List<NodeEntry> nodes,
+        List<InstallStepSummary> installSteps,
         List<JobEntry> runningJobs,
         List<JobEntry> queuedJobs,
         List<JobEntry> failedJobs) {
@@ -115,6 +117,7 @@ record DashboardData(
                         snapshot.tenants().stream().map(DashboardData::createTenantEntry),
                         tenant -> tenant.entitledSlotCount() + tenant.heldSlotCount()),
                 selectTop(snapshot.nodes().stream().map(DashboardData::createNodeEntry), NodeEntry::backlogFraction),
+                InstallStepSummary.summarizeNodes(snapshot.nodes()),
                 selectTop(
                         snapshot.executors().stream().flatMap(executor -> listRunningJobs(executor, statusesByJobId)),
                         JobEntry::urgency),

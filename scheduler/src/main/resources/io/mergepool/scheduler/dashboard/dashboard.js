@@ -118,6 +118,17 @@ function renderNodes(nodes) {
   ], nodes);
 }
 
+function renderInstallSteps(steps) {
+  const scale = Math.max(1, ...steps.map((step) => step.meanMillis));
+  renderTable("install-steps", [
+    ["Step", "name", (step) => step.name],
+    ["", "plot", (step) => createBar(step.meanMillis / scale, step.floorMillis / scale)],
+    ["Mean, ms", "number", (step) => formatNumber(step.meanMillis)],
+    ["Maximum, ms", "number", (step) => formatNumber(step.maxMillis)],
+    ["Floor, ms", "number", (step) => formatNumber(step.floorMillis)],
+  ], steps);
+}
+
 function renderBacklogs(backlogs) {
   renderTable("backlogs", [
     ["Tenant", "", (backlog) => backlog.name],
@@ -157,6 +168,7 @@ function renderData(data) {
   renderChart("queue-chart", data.history, [["waiting", "waitingJobCount"]]);
   renderTenants(data.tenants);
   renderNodes(data.nodes);
+  renderInstallSteps(data.installSteps);
   renderBacklogs(data.backlogs);
   renderJobs(data);
 }

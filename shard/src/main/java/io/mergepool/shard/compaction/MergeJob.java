@@ -76,6 +76,7 @@ public final class MergeJob {
     final MergePolicy.Trigger trigger;
     final boolean isDeferrable;
     final long creationNanos;
+    final RowTracer.JobTimes times = new RowTracer.JobTimes();
 
     List<FileMetadata> inputs;
     /** Null until the first attempt fixes the inputs. */

@@ -60,7 +60,7 @@ final class ResultInstaller {
         job.checkpoint = result;
         job.state = JobStatus.State.INSTALLING;
         context.environment.jobQueue().withdrawJob(job.id);
-        long startNanos = context.loop.getNanoTime();
+        job.times.reportNanos = context.loop.getNanoTime();
         return context.continueOnLoop(findDamagedOutput(result)).thenCompose(problem -> {
             if (!jobs.hasJob(job)) {
                 return JobDirectory.rejectReport("the shard has left this node");
@@ -69,7 +69,8 @@ final class ResultInstaller {
                 jobs.discardResult(job, problem.get());
                 return JobDirectory.rejectReport(problem.get());
             }
-            prepareOutputs(job, startNanos);
+            job.times.checkEndNanos = context.loop.getNanoTime();
+            prepareOutputs(job);
             return JobDirectory.acceptReport();
         });
     }
@@ -104,7 +105,7 @@ final class ResultInstaller {
                         checks.stream().flatMap(check -> check.join().stream()).findFirst());
     }
 
-    private void prepareOutputs(MergeJob job, long startNanos) {
+    private void prepareOutputs(MergeJob job) {
         if (!jobs.hasJob(job)) {
             return;
         }
@@ -130,7 +131,7 @@ final class ResultInstaller {
             job.commitInstall = () -> {};
             shard.getManifestWriter().editManifest(manifest -> replaceFiles(manifest, inputs, outputs, runId), () -> {
                 countInstall(job);
-                finishInstall(job, startNanos);
+                finishInstall(job);
             });
             return;
         }
@@ -138,6 +139,7 @@ final class ResultInstaller {
                 context.computeInBackground(() -> shard.getTable().prepareInstall(inputs, outputs)),
                 prepared -> {
                     if (jobs.hasJob(job)) {
+                        job.times.prepareEndNanos = context.loop.getNanoTime();
                         job.commitInstall = () -> {
                             if (!prepared.isFinished()) {
                                 shard.getTable().commitInstall(prepared);
@@ -146,7 +148,7 @@ final class ResultInstaller {
                         shard.getManifestWriter()
                                 .editManifest(
                                         manifest -> replaceFiles(manifest, inputs, outputs, runId),
-                                        () -> publishOutputs(job, prepared, startNanos));
+                                        () -> publishOutputs(job, prepared));
                     } else {
                         prepared.close();
                     }
@@ -158,7 +160,7 @@ final class ResultInstaller {
                     LOGGER.warn("Cannot prepare the outputs of {}", jobs.describeJob(job), error);
                     if (MergepoolException.hasCode(error, ErrorCode.UNAVAILABLE)) {
                         // A store outage says nothing about the result, which may have taken minutes to compute.
-                        context.scheduleTask(PREPARATION_RETRY_DELAY, () -> prepareOutputs(job, startNanos));
+                        context.scheduleTask(PREPARATION_RETRY_DELAY, () -> prepareOutputs(job));
                     } else {
                         jobs.discardResult(job, "the outputs cannot be prepared for reading: " + error);
                     }
@@ -191,19 +193,24 @@ final class ResultInstaller {
         context.metrics.mergeOutputRows.increment((double) KeyRanges.sumRows(job.checkpoint.getOutputsList()));
     }
 
-    private void finishInstall(MergeJob job, long startNanos) {
-        context.metrics.installDuration.record(context.loop.getNanoTime() - startNanos, TimeUnit.NANOSECONDS);
+    private void finishInstall(MergeJob job) {
+        context.metrics.installDuration.record(
+                context.loop.getNanoTime() - job.times.reportNanos, TimeUnit.NANOSECONDS);
         LOGGER.debug("Installed {}", jobs.describeJob(job));
         jobs.removeJob(job);
         shard.getCollector().addCandidates(KeyRanges.getNames(job.inputs));
         jobs.getPlanner().planMerges();
     }
 
-    private void publishOutputs(MergeJob job, PreparedInstall prepared, long startNanos) {
+    private void publishOutputs(MergeJob job, PreparedInstall prepared) {
+        job.times.swapEndNanos = context.loop.getNanoTime();
         countInstall(job);
         context.handleResult(
                 CompletableFuture.runAsync(requireNonNull(job.commitInstall), shard::executeSerially),
-                _ -> finishInstall(job, startNanos),
+                _ -> {
+                    jobs.getRowTracer().recordInstall(job);
+                    finishInstall(job);
+                },
                 error -> {
                     prepared.close();
                     shard.handleTableError(error);

@@ -58,6 +58,7 @@ public final class ShardJobs {
     private final Backlog backlog;
     private final MergePlanner planner;
     private final ResultInstaller installer;
+    private final RowTracer rowTracer;
     private final Map<String, MergeJob> jobs = new LinkedHashMap<>();
     /** Running attempts, and fenced ones that may still be reading or uploading. */
     private final List<MergeJob.Attempt> pinningAttempts = new ArrayList<>();
@@ -70,6 +71,11 @@ public final class ShardJobs {
         this.backlog = backlog;
         this.planner = new MergePlanner(context, shard, this, backlog);
         this.installer = new ResultInstaller(context, shard, this);
+        this.rowTracer = new RowTracer(context.metrics.installLatency, context.loop::getNanoTime);
+    }
+
+    public RowTracer getRowTracer() {
+        return rowTracer;
     }
 
     public MergePlanner getPlanner() {
@@ -226,6 +232,7 @@ public final class ShardJobs {
                 new MergeJob.Attempt(token, KeyRanges.getNames(job.inputs), job.checkpoint, context.loop.getNanoTime());
         pinningAttempts.add(attempt);
         job.runningAttempt = attempt;
+        job.times.grantNanos = context.loop.getNanoTime();
         job.state = JobStatus.State.RUNNING;
         job.executorName = request.getExecutorName();
         LOGGER.debug("Began {} on executor {}", describeJob(job), job.executorName);
@@ -296,6 +303,8 @@ public final class ShardJobs {
         job.runningAttempt = null;
         switch (request.getOutcome()) {
             case COMPLETED -> {
+                job.times.downloadWaitNanos = request.getDownloadWaitNanos();
+                job.times.uploadWaitNanos = request.getUploadWaitNanos();
                 return installer.installResult(job, request.getCheckpoint());
             }
             // The pool assigns an interrupted job again by itself.

@@ -413,6 +413,7 @@ public final class ShardSet {
         status.setIsDraining(lease.isDraining())
                 .setOwnedShardCount(getServingShardIds().size());
         backlog.fillStatus(status);
+        context.metrics.installLatency.fillStatus(status);
         orderedShards.forEach(shard -> shard.getJobs().getJobs().forEach(job -> status.addJobs(job.getStatus())));
         jobDirectory.getSyntheticJobs().fillStatus(status);
     }

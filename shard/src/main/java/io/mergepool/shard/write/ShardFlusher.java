@@ -63,6 +63,7 @@ public final class ShardFlusher {
     private List<FileMetadata> replacedFiles = List.of();
 
     private String flushingName = "";
+    private long flushStartNanos;
     private boolean isCancelled;
 
     public ShardFlusher(HostContext context, OwnedShard shard, FlushPolicy policy) {
@@ -96,6 +97,7 @@ public final class ShardFlusher {
 
     void addCommit(Commit commit) {
         waitingCommits.add(commit);
+        shard.getJobs().getRowTracer().recordArrival(commit.firstSequence(), commit.rowCount());
         waitingRowCount += commit.rowCount();
         waitingBytes += commit.expandedBytes();
         waitingEditCount += commit.edits().getCount();
@@ -185,6 +187,7 @@ public final class ShardFlusher {
         if (isCancelled || isFlushing() || waitingCommits.isEmpty()) {
             return;
         }
+        flushStartNanos = context.loop.getNanoTime();
         long flushBytes = 0;
         while (flushBytes < TARGET_DELTA_BYTES && !waitingCommits.isEmpty()) {
             Commit commit = waitingCommits.removeFirst();
@@ -348,7 +351,9 @@ public final class ShardFlusher {
 
     private void finishFlush(List<FileMetadata> droppedFiles) {
         int editCount = TableEdits.collectEdits(flushingCommits).getCount();
+        shard.getJobs().getRowTracer().recordFlush(shard.getManifest().getFlushedSequence(), flushStartNanos);
         if (editCount > 0) {
+            shard.getJobs().getRowTracer().discardFlushedRows();
             shard.getCollector().addCandidates(KeyRanges.getNames(droppedFiles));
             shard.getApplier().handleFlushedEdits(editCount, droppedFiles);
         }
