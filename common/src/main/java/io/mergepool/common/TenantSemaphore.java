@@ -28,6 +28,11 @@ public final class TenantSemaphore {
         return getTenant(tenantName).addWaiter(permitCount);
     }
 
+    /** Takes one permit if that needs no wait. */
+    public boolean tryAcquirePermit(String tenantName) {
+        return getTenant(tenantName).tryAddPermits(1);
+    }
+
     /** @param awaitPermit blocks until its argument completes, or throws */
     public <T> T callWithPermits(
             String tenantName, int permitCount, Consumer<CompletableFuture<Void>> awaitPermit, Supplier<T> action) {
@@ -58,9 +63,14 @@ public final class TenantSemaphore {
         private final Queue<Waiter> waiters = new ArrayDeque<>();
         private int heldCount;
 
+        synchronized boolean tryAddPermits(int permitCount) {
+            boolean isGranted = heldCount < maxPermitCount && waiters.isEmpty();
+            heldCount += isGranted ? permitCount : 0;
+            return isGranted;
+        }
+
         synchronized CompletableFuture<Void> addWaiter(int permitCount) {
-            if (heldCount < maxPermitCount && waiters.isEmpty()) {
-                heldCount += permitCount;
+            if (tryAddPermits(permitCount)) {
                 return CompletableFuture.completedFuture(null);
             }
             Waiter waiter = new Waiter(permitCount, new CompletableFuture<>());

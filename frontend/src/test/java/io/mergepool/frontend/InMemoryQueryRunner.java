@@ -29,9 +29,11 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -171,6 +173,11 @@ final class InMemoryQueryRunner implements QueryRunner, QueryCluster {
     @Override
     public QueryLink getLink(QueryNode node, boolean isBulk) {
         throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Optional<ScheduledExecutorService> findNetworkThread() {
+        return Optional.empty();
     }
 
     @Override

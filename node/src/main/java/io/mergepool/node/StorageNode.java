@@ -220,6 +220,7 @@ final class StorageNode implements Incarnation {
                         host,
                         catalog,
                         peers,
+                        networkThreads,
                         cluster -> new QueryEngine(
                                 cluster,
                                 memory,
@@ -264,7 +265,8 @@ final class StorageNode implements Incarnation {
         CallerLookup callers = token -> catalog.getSnapshot()
                 .findTenantName(token)
                 .or(() -> CallerLookup.fromSecrets(settings.secrets()).findCallerName(token));
-        CallExecutors callExecutors = new CallExecutors(tenantThreads, catalog::getSnapshot, catalog::getWaiterCount);
+        CallExecutors callExecutors =
+                new CallExecutors(tenantThreads, networkThreads, catalog::getSnapshot, catalog::getWaiterCount);
         postgresAddress =
                 settings.postgresPort().map(port -> settings.listener().getBindAddress(port, settings.tls()));
         postgres = new PostgresServer(

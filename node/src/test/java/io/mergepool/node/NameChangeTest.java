@@ -286,25 +286,27 @@ class NameChangeTest {
         assertThat(first.queryRows("SELECT k, n FROM t")).containsExactly(List.of(1, 7));
     }
 
+    @Test
+    void rowsThatFollowEndOfRetentionStay() throws Exception {
+        first.execute("CREATE TABLE t" + COLUMNS + " WITH (shard_count = 4)");
+        String insertion = "INSERT INTO t (d, k) VALUES "
+                + IntStream.range(0, 100)
+                        .mapToObj("(DATE '2000-01-01', %d)"::formatted)
+                        .collect(Collectors.joining(", "));
+        first.execute(insertion);
+        first.execute("ALTER TABLE t SET (retention_days = 1)");
+        while (first.queryRows("SELECT k FROM t").size() == 100) {
+            Thread.yield();
+        }
+        assertThat(first.queryRows("SELECT k FROM t")).isEmpty();
 
-@Test
-void rowsThatFollowEndOfRetentionStay() throws Exception {
-first.execute("CREATE TABLE t" + COLUMNS + " WITH (shard_count = 4)");
-String insertion = "INSERT INTO t (d, k) VALUES " + IntStream.range(0, 100).mapToObj("(DATE '2000-01-01', %d)"::formatted).collect(Collectors.joining(", "));
-first.execute(insertion);
-first.execute("ALTER TABLE t SET (retention_days = 1)");
-while (first.queryRows("SELECT k FROM t").size() == 100) {
-Thread.yield();
-}
-assertThat(first.queryRows("SELECT k FROM t")).isEmpty();
+        second.execute("ALTER TABLE t SET (retention_days = 0)");
+        second.execute(insertion);
+        // The enforcers of both nodes get this time for their next passes.
+        Thread.sleep(3000);
 
-second.execute("ALTER TABLE t SET (retention_days = 0)");
-second.execute(insertion);
-// The enforcers of both nodes get this time for their next passes.
-Thread.sleep(3000);
-
-assertThat(first.queryRows("SELECT count(*) FROM t")).containsExactly(List.of(100L));
-}
+        assertThat(first.queryRows("SELECT count(*) FROM t")).containsExactly(List.of(100L));
+    }
 
     @Test
     void openIngestWritesToTableAndColumnThatHaveItsNamesAtItsEnd() throws Exception {

@@ -64,8 +64,16 @@ public record Session(
 
     /** Runs {@code plan} within the limits of one statement. Operators see it under {@code sql}. */
     public BatchIterator executeQuery(PlanNode plan, String sql) {
-        return queries.executeQuery(
-                plan, new QueryOptions(tenantName, sql, limits.queryMemoryBytes(), limits.queryTimeout()));
+        return queries.executeQuery(plan, createOptions(sql));
+    }
+
+    /** See {@link QueryRunner#startQuery}. */
+    public CompletableFuture<StartedQuery> startQuery(PlanNode plan, String sql) {
+        return queries.startQuery(plan, createOptions(sql));
+    }
+
+    private QueryOptions createOptions(String sql) {
+        return new QueryOptions(tenantName, sql, limits.queryMemoryBytes(), limits.queryTimeout());
     }
 
     /** Runs {@code plan} as a part of {@code statement}, and adds what it reads to {@code reads}. */

@@ -2,7 +2,6 @@ package io.mergepool.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -36,6 +35,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,8 +43,10 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -81,6 +83,7 @@ final class EngineGroup implements AutoCloseable {
     private final List<TableDefinition> tables = new CopyOnWriteArrayList<>();
     private final List<List<TestShard>> shardsByTable = new CopyOnWriteArrayList<>();
     private final List<TreeMap<byte[], Object[]>> rowsByTable = new ArrayList<>();
+    private final Map<Thread, ScheduledExecutorService> networkExecutorsByThread = new ConcurrentHashMap<>();
     private long commitPosition;
 
     EngineGroup(int nodeCount, long memoryBytes) {
@@ -151,9 +154,14 @@ final class EngineGroup implements AutoCloseable {
     }
 
     List<Object[]> runPlan(PlanNode plan, int nodeIndex, QueryOptions options) {
+        return readRows(plan, members.get(nodeIndex).engine.executeQuery(plan, options));
+    }
+
+    /** Closes {@code batches}. */
+    static List<Object[]> readRows(PlanNode plan, BatchIterator batches) {
         List<ColumnType> types = plan.getColumnTypes();
         List<Object[]> rows = new ArrayList<>();
-        try (BatchIterator batches = members.get(nodeIndex).engine.executeQuery(plan, options)) {
+        try (batches) {
             for (RowBatch nextBatch = batches.readBatch(); nextBatch != null; nextBatch = batches.readBatch()) {
                 RowBatch batch = nextBatch;
                 IntStream.range(0, types.size())
@@ -167,6 +175,16 @@ final class EngineGroup implements AutoCloseable {
             }
         }
         return rows;
+    }
+
+    ScheduledExecutorService createNetworkThread() {
+        AtomicReference<ScheduledExecutorService> executor = new AtomicReference<>();
+        executor.set(Executors.newSingleThreadScheduledExecutor(task -> {
+            Thread thread = Thread.ofPlatform().daemon().unstarted(task);
+            networkExecutorsByThread.put(thread, executor.get());
+            return thread;
+        }));
+        return executor.get();
     }
 
     /** Waits until no node has a part of a query, or memory of one. */
@@ -190,6 +208,7 @@ final class EngineGroup implements AutoCloseable {
     public void close() {
         members.forEach(member -> member.engine.close());
         threads.shutdown();
+        networkExecutorsByThread.values().forEach(ScheduledExecutorService::shutdown);
     }
 
     /** One end of a stream. */
@@ -197,7 +216,7 @@ final class EngineGroup implements AutoCloseable {
         volatile boolean losesMessages;
         volatile boolean hasLostMessage;
 
-        private final Executor delivery = MoreExecutors.newSequentialExecutor(threads);
+        private final Executor delivery = createNetworkThread();
         private final Member owner;
         private Link otherEnd;
         private volatile MergepoolException failure;
@@ -346,6 +365,11 @@ final class EngineGroup implements AutoCloseable {
                 link.otherEnd.otherEnd = link;
                 return link;
             });
+        }
+
+        @Override
+        public Optional<ScheduledExecutorService> findNetworkThread() {
+            return Optional.ofNullable(networkExecutorsByThread.get(Thread.currentThread()));
         }
 
         @Override

@@ -37,6 +37,11 @@ final class TestShard implements FileCache {
     /** Without it, a write leaves the search for the rows that it hides to the first read. */
     volatile boolean hasLocalIndexes = true;
 
+    volatile boolean hasResidentFiles = true;
+
+    /** Runs on the thread of each read of an open file. */
+    volatile Runnable readListener = () -> {};
+
     TestShard(TableSchema schema) {
         this.schema = schema;
         this.table = ShardTable.open(schema, List.of(), this);
@@ -105,6 +110,11 @@ final class TestShard implements FileCache {
     }
 
     @Override
+    public boolean isResident(FileMetadata file) {
+        return hasResidentFiles;
+    }
+
+    @Override
     public CachedFile openFile(FileMetadata file) {
         return new CachedFile() {
             @Override
@@ -119,6 +129,7 @@ final class TestShard implements FileCache {
 
             @Override
             public void read(long position, byte[] target, int offset, int length) {
+                readListener.run();
                 System.arraycopy(readFile(file), (int) position, target, offset, length);
             }
         };

@@ -8,6 +8,11 @@ public interface BatchIterator extends AutoCloseable {
     @Nullable
     RowBatch readBatch();
 
+    /** Returns true only if {@link #readBatch} will return null, without blocking. */
+    default boolean isExhausted() {
+        return false;
+    }
+
     @Override
     void close();
 }

@@ -23,18 +23,22 @@ import io.mergepool.frontend.statement.StatementCache;
 import io.mergepool.protocol.ProducerReference;
 import io.mergepool.protocol.StatementHandle;
 import io.mergepool.query.Session;
+import io.mergepool.query.StartedQuery;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.value.Batches;
 import io.mergepool.query.value.SqlErrors;
 import io.mergepool.query.value.SqlValues;
 import io.mergepool.sql.bind.StatementPlanner;
+import io.mergepool.sql.plan.StatementPlan;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.arrow.flight.impl.Flight;
@@ -202,6 +206,75 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
 
     @Override
     public void doGet(Flight.Ticket ticket, StreamObserver<Flight.FlightData> responses) {
+        ResultStream stream = new ResultStream(
+                (ServerCallStreamObserver<Flight.FlightData>) responses, CallThreads.getThreads(ticket));
+        if (stream.threads.equals(CallThreads.BLOCKING) || !tryStartQuery(ticket, stream)) {
+            stream.threads.blockingExecutor().execute(() -> runTicket(ticket, stream));
+        }
+    }
+
+    /** Starts a query that can be planned on the network thread, and returns whether {@code ticket} has one. Does not block. */
+    private boolean tryStartQuery(Flight.Ticket ticket, ResultStream stream) {
+        try {
+            StatementHandle handle = findHandle(FlightMessages.parseMessage(Any.parser(), ticket.getTicket()));
+            if (handle == null || handle.hasParameterRows()) {
+                return false;
+            }
+            Session session = createSession();
+            Optional<StatementPlan.Query> plan = statements.tryPlanQuery(
+                    session,
+                    handle.getSql(),
+                    SqlValues.fromMessages(handle.getParametersList()),
+                    stream.threads.isTableCached());
+            if (plan.isEmpty()) {
+                return false;
+            }
+            AnnouncedColumns.checkColumns(handle, plan.get().columns());
+            ArrowResultEncoder encoder = encoders.getEncoder(plan.get().columns());
+            Function<BatchIterator, QueryResult> opener =
+                    batches -> QueryResult.openResult(session, batches, encoder, stream.responses, idleMonitor);
+            var _ = session.startQuery(plan.get().plan(), handle.getSql())
+                    .thenAcceptAsync(
+                            query -> finishQuery(ticket, stream, query, opener),
+                            Context.current().fixedContextExecutor(Runnable::run))
+                    .exceptionally(error -> {
+                        sendError(stream.responses, error);
+                        return null;
+                    });
+            return true;
+        } catch (RuntimeException _) {
+            // runTicket reports the error, unless a current catalog resolves it.
+            return false;
+        }
+    }
+
+    /** Runs on the network thread. */
+    private void finishQuery(
+            Flight.Ticket ticket,
+            ResultStream stream,
+            StartedQuery query,
+            Function<BatchIterator, QueryResult> opener) {
+        BatchIterator batches = query.pollResult();
+        if (batches != null) {
+            stream.sendFromNetworkThread(opener.apply(batches));
+            return;
+        }
+        stream.threads.blockingExecutor().execute(() -> {
+            try {
+                stream.sendFromBlockingThread(opener.apply(query.awaitResult()));
+            } catch (RuntimeException error) {
+                if (StatementCache.needsNewPlan(error)) {
+                    runTicket(ticket, stream);
+                } else {
+                    sendError(stream.responses, error);
+                }
+            }
+        });
+    }
+
+    /** May block. */
+    private void runTicket(Flight.Ticket ticket, ResultStream stream) {
+        ServerCallStreamObserver<Flight.FlightData> responses = stream.responses;
         try {
             Any command = FlightMessages.parseMessage(Any.parser(), ticket.getTicket());
             if (RowCountTickets.hasRowCount(ticket)) {
@@ -218,29 +291,26 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
                 sendResponses(responses, () -> encodeRowCount(executeUpdate(session, handle)));
                 return;
             }
-            ServerCallStreamObserver<Flight.FlightData> stream =
-                    (ServerCallStreamObserver<Flight.FlightData>) responses;
             if (handle.hasParameterRows()) {
                 List<Column> columns = listResultColumns(session, handle);
                 AnnouncedColumns.checkColumns(handle, columns);
                 BatchIterator batches =
                         statements.runQueries(session, handle.getSql(), listParameterRows(handle), columns);
-                QueryResult.openResult(session, batches, encoders.getEncoder(columns), stream, idleMonitor)
-                        .startStreaming();
+                stream.sendFromBlockingThread(
+                        QueryResult.openResult(session, batches, encoders.getEncoder(columns), responses, idleMonitor));
                 return;
             }
-            statements
-                    .runQuery(session, handle.getSql(), SqlValues.fromMessages(handle.getParametersList()), plan -> {
+            stream.sendFromBlockingThread(statements.runQuery(
+                    session, handle.getSql(), SqlValues.fromMessages(handle.getParametersList()), plan -> {
                         AnnouncedColumns.checkColumns(handle, plan.columns());
                         ArrowResultEncoder encoder = encoders.getEncoder(plan.columns());
                         return QueryResult.openResult(
                                 session,
                                 session.executeQuery(plan.plan(), handle.getSql()),
                                 encoder,
-                                stream,
+                                responses,
                                 idleMonitor);
-                    })
-                    .startStreaming();
+                    }));
         } catch (RuntimeException error) {
             sendError(responses, error);
         }

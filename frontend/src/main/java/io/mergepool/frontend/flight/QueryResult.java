@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * open, and holds no thread in between.
  */
 final class QueryResult implements IdleStreamMonitor.IdleStream {
+    private static final int MAX_SHORT_RESULT_BYTES = 64 << 10;
+
     private final ReentrantLock lock = new ReentrantLock();
 
     private final TenantAccess access = CallAuthenticator.getAccess();
@@ -40,7 +42,7 @@ final class QueryResult implements IdleStreamMonitor.IdleStream {
     private long idleStartNanos = System.nanoTime();
     private boolean isSchemaSent;
     private boolean isAtEnd;
-    private boolean isClosed;
+    private volatile boolean isClosed;
 
     private QueryResult(
             Session session,
@@ -72,13 +74,28 @@ final class QueryResult implements IdleStreamMonitor.IdleStream {
         }
     }
 
-    /** Must be called from the gRPC handler. */
+    /** Returns whether sending the result neither blocks nor takes long. Call it before {@link #startStreaming}. */
+    boolean isShort() {
+        return isAtEnd
+                || (batches.isExhausted()
+                        && RowBatches.estimateSizeBytes(requireNonNull(pendingBatch)) <= MAX_SHORT_RESULT_BYTES);
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
     void startStreaming() {
-        responses.setOnCancelHandler(this::closeResult);
-        responses.setOnReadyHandler(this::sendMessages);
-        idleMonitor.addStream(this);
-        idleStartNanos = System.nanoTime();
-        sendMessages();
+        lock.lock();
+        try {
+            if (!isClosed) {
+                idleMonitor.addStream(this);
+                idleStartNanos = System.nanoTime();
+                sendMessages();
+            }
+        } finally {
+            lock.unlock();
+        }
     }
 
     private boolean readBatch() {
@@ -90,7 +107,7 @@ final class QueryResult implements IdleStreamMonitor.IdleStream {
         return batch != null;
     }
 
-    private void sendMessages() {
+    void sendMessages() {
         lock.lock();
         try {
             if (isClosed) {
@@ -142,7 +159,7 @@ final class QueryResult implements IdleStreamMonitor.IdleStream {
         }
     }
 
-    private void closeResult() {
+    void closeResult() {
         lock.lock();
         try {
             if (!isClosed) {

@@ -85,12 +85,16 @@ public final class Replanning {
             try {
                 return planAndRun.get();
             } catch (RuntimeException error) {
-                if (GrpcErrors.toMergepoolException(error).getReason() != ErrorReason.STALE_CATALOG
+                if (!isStale(error)
                         || stopwatch.elapsed().compareTo(session.limits().queryTimeout()) >= 0) {
                     throw error;
                 }
                 session.checkNotCancelled();
             }
         }
+    }
+
+    static boolean isStale(RuntimeException error) {
+        return GrpcErrors.toMergepoolException(error).getReason() == ErrorReason.STALE_CATALOG;
     }
 }

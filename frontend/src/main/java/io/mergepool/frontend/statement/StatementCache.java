@@ -28,10 +28,12 @@ import java.time.temporal.ChronoUnit;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -140,6 +142,21 @@ public final class StatementCache {
         return plan;
     }
 
+    /** Returns the plan if that takes microseconds and does not block: the query has a template with a simple condition. */
+    public Optional<StatementPlan.Query> tryPlanQuery(
+            Session session, String sql, @Nullable Object[] parameters, Predicate<String> isTableCached) {
+        SessionCatalog catalog = new SessionCatalog(session);
+        return Objects.requireNonNullElse(
+                        templates.getIfPresent(new TemplateKey(session.tenantName(), sql)),
+                        Optional.<QueryTemplate>empty())
+                .filter(template -> template.hasSimpleCondition()
+                        && isTableCached.test(template.getTableName())
+                        && template.isCurrent(catalog))
+                .map(template ->
+                        callWithTimeout(session, () -> template.planQuery(catalog, parameters, readCurrentTime())))
+                .filter(plan -> Replanning.checksTables(plan, catalog.getTableIds()));
+    }
+
     private static Instant readCurrentTime() {
         return Instant.now().truncatedTo(ChronoUnit.MICROS);
     }
@@ -186,6 +203,11 @@ public final class StatementCache {
             Session session, String sql, @Nullable Object[] parameters, Function<StatementPlan.Query, T> action) {
         return Replanning.repeatWhileStale(
                 session, () -> startStatement(session, sql, () -> action.apply(planQuery(session, sql, parameters))));
+    }
+
+    /** Returns whether a query that failed with {@code error} must be planned again, as {@link #runQuery} would. */
+    public static boolean needsNewPlan(RuntimeException error) {
+        return Replanning.isStale(error);
     }
 
     /** Runs a query for each of {@code parameterRows} in turn, as its result is read. Each must have {@code columns}. */

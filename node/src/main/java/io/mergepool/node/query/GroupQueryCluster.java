@@ -9,6 +9,7 @@ import io.mergepool.node.catalog.CatalogSnapshot;
 import io.mergepool.node.membership.BrokenLinks;
 import io.mergepool.node.routing.Peers;
 import io.mergepool.node.rpc.Futures;
+import io.mergepool.node.rpc.NetworkThreads;
 import io.mergepool.protocol.CatalogTable;
 import io.mergepool.protocol.GroupMember;
 import io.mergepool.protocol.QueryNode;
@@ -22,13 +23,16 @@ import io.mergepool.query.plan.PlanNode;
 import io.mergepool.shard.ShardHost;
 import io.mergepool.storage.ShardRead;
 import io.mergepool.storage.ShardSnapshot;
+import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -40,7 +44,8 @@ public final class GroupQueryCluster implements QueryCluster {
     /** By this time the lease has run out if the store has refused the node since the query started. */
     private static final Duration STORE_CHECK_DELAY = Duration.ofSeconds(4);
 
-    private record LinkId(String nodeId, boolean isBulk) {}
+    /** @param thread the network thread whose connection the link uses, or empty for the shared connection */
+    private record LinkId(String nodeId, boolean isBulk, Optional<EventLoop> thread) {}
 
     private record Members(CatalogSnapshot snapshot, Map<String, QueryNode> nodesByName) {}
 
@@ -53,6 +58,7 @@ public final class GroupQueryCluster implements QueryCluster {
     private final ShardHost host;
     private final Catalog catalog;
     private final Peers peers;
+    private final NetworkThreads networkThreads;
     private final QueryEngine engine;
     private final Map<LinkId, StreamLink> links = new ConcurrentHashMap<>();
 
@@ -61,6 +67,7 @@ public final class GroupQueryCluster implements QueryCluster {
             ShardHost host,
             Catalog catalog,
             Peers peers,
+            NetworkThreads networkThreads,
             Function<QueryCluster, QueryEngine> engineFactory) {
         this.localNode = QueryNode.newBuilder()
                 .setNodeId(host.getNodeId())
@@ -69,6 +76,7 @@ public final class GroupQueryCluster implements QueryCluster {
         this.host = host;
         this.catalog = catalog;
         this.peers = peers;
+        this.networkThreads = networkThreads;
         this.engine = engineFactory.apply(this);
     }
 
@@ -225,13 +233,18 @@ public final class GroupQueryCluster implements QueryCluster {
                     ? new MergepoolException(ErrorCode.UNAVAILABLE, message, new BrokenLinkException())
                     : new MergepoolException(ErrorCode.UNAVAILABLE, message);
         }
-        LinkId id = new LinkId(node.getNodeId(), isBulk);
+        LinkId id =
+                new LinkId(node.getNodeId(), isBulk, isBulk ? Optional.empty() : networkThreads.findCurrentThread());
         StreamLink link = links.computeIfAbsent(id, _ -> new StreamLink(engine, ended -> links.remove(id, ended)));
-        link.openStream(responses -> QueryServiceGrpc.newStub(peers.getConnection(node.getNodeId(), node.getAddress())
-                        .createStub(Peers.CALL_TIMEOUT)
-                        .getChannel())
+        link.openStream(responses -> QueryServiceGrpc.newStub(
+                        peers.getConnection(node.getNodeId(), node.getAddress()).getQueryChannel(id.thread()))
                 .exchangeMessages(responses));
         return link;
+    }
+
+    @Override
+    public Optional<ScheduledExecutorService> findNetworkThread() {
+        return networkThreads.findCurrentThread().map(thread -> thread);
     }
 
     @Override

@@ -13,11 +13,15 @@ import io.mergepool.node.rpc.Futures;
 import io.mergepool.query.QueryOptions;
 import io.mergepool.query.QueryRunner;
 import io.mergepool.query.RunningStatement;
+import io.mergepool.query.StartedQuery;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.execution.QueryEngine;
 import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.plan.TableStatistics;
 import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -64,6 +68,20 @@ public final class GroupQueryRunner implements QueryRunner {
     public BatchIterator executeQuery(PlanNode plan, QueryOptions options) {
         return runOnOwners(
                 options.tenantName(), options.timeout(), usedTime -> engine.executeQuery(plan, options, usedTime));
+    }
+
+    @Override
+    public CompletableFuture<StartedQuery> startQuery(PlanNode plan, QueryOptions options) {
+        return engine.startQuery(plan, options)
+                .thenApply(query -> query.withCompletion(() -> {
+                    Iterator<StartedQuery> firstAttempt = List.of(query).iterator();
+                    return runOnOwners(
+                            options.tenantName(),
+                            options.timeout(),
+                            usedTime -> firstAttempt.hasNext()
+                                    ? firstAttempt.next().awaitResult()
+                                    : engine.executeQuery(plan, options, usedTime));
+                }));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.mergepool.node.routing;
 
+import io.grpc.Channel;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.NettyChannelBuilder;
@@ -38,11 +39,14 @@ public final class RemoteShardOwner implements ShardOwner {
     private final ManagedChannel channel;
     private final ShardOwner operationSender;
 
+    /** @param isForAppends the rows of appends have connections of their own, so that they do not delay the messages of queries */
+    private record ChannelId(EventLoop thread, boolean isForAppends) {}
+
     /**
-     * A network thread that receives batches appends them over a connection that it runs itself. So neither the request
-     * nor its response wakes another thread, and the rows do not delay the messages of queries.
+     * A network thread sends appends and the messages of short queries over connections that it runs itself. So neither a
+     * request nor its response wakes another thread.
      */
-    private final Map<EventLoop, ManagedChannel> appendChannels = new HashMap<>();
+    private final Map<ChannelId, ManagedChannel> threadChannels = new HashMap<>();
 
     private final Map<StreamId, OperationStream> streams = new ConcurrentHashMap<>();
 
@@ -71,9 +75,10 @@ public final class RemoteShardOwner implements ShardOwner {
     }
 
     public CompletableFuture<LogResponse> callLeader(LogRequest request) {
-        ManagedChannel selectedChannel = request.hasCommit()
-                ? networkThreads.findCurrentThread().map(this::getAppendChannel).orElse(channel)
-                : channel;
+        ManagedChannel selectedChannel =
+                request.hasCommit() || request.getFetch().getIsForRead()
+                        ? selectChannel(networkThreads.findCurrentThread(), request.hasCommit())
+                        : channel;
         return getStream(new StreamId(selectedChannel, Optional.of(request.getOperationCase())))
                 .sendOperations(
                         ShardOperations.newBuilder().setLogRequest(request).build())
@@ -83,12 +88,20 @@ public final class RemoteShardOwner implements ShardOwner {
                 });
     }
 
-    private synchronized ManagedChannel getAppendChannel(EventLoop thread) {
-        return channel.isShutdown() ? channel : appendChannels.computeIfAbsent(thread, this::createChannel);
+    /** Returns the connection that {@code thread} runs, or else the shared one. */
+    public Channel getQueryChannel(Optional<EventLoop> thread) {
+        return selectChannel(thread, false);
     }
 
-    private synchronized List<ManagedChannel> listAppendChannels() {
-        return List.copyOf(appendChannels.values());
+    private synchronized ManagedChannel selectChannel(Optional<EventLoop> thread, boolean isForAppends) {
+        return thread.isEmpty() || channel.isShutdown()
+                ? channel
+                : threadChannels.computeIfAbsent(
+                        new ChannelId(thread.get(), isForAppends), id -> createChannel(id.thread()));
+    }
+
+    private synchronized List<ManagedChannel> listThreadChannels() {
+        return List.copyOf(threadChannels.values());
     }
 
     private OperationStream getStream(StreamId id) {
@@ -104,12 +117,12 @@ public final class RemoteShardOwner implements ShardOwner {
     /** Ends gRPC's reconnection backoff, which otherwise grows to two minutes. */
     void reconnect() {
         channel.resetConnectBackoff();
-        listAppendChannels().forEach(ManagedChannel::resetConnectBackoff);
+        listThreadChannels().forEach(ManagedChannel::resetConnectBackoff);
     }
 
     public void close() {
         channel.shutdownNow();
-        listAppendChannels().forEach(ManagedChannel::shutdownNow);
+        listThreadChannels().forEach(ManagedChannel::shutdownNow);
         streams.values()
                 .forEach(stream -> stream.failCalls(new MergepoolException(
                         ErrorCode.UNAVAILABLE, "The connection to the shard's owner is closed")));

@@ -3,6 +3,7 @@ package io.mergepool.node.rpc;
 import static java.util.Objects.requireNonNull;
 
 import io.grpc.Context;
+import io.grpc.Contexts;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallExecutorSupplier;
@@ -16,6 +17,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.frontend.flight.CallMemory;
+import io.mergepool.frontend.flight.CallThreads;
 import io.mergepool.frontend.flight.SmallIngestFilter;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.node.catalog.CatalogSnapshot;
@@ -29,7 +31,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.apache.arrow.flight.impl.Flight;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +51,7 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
     private static final Context.Key<CallState> STATE_KEY = Context.key("mergepool.node.call");
 
     private final RequestThreads threads;
+    private final NetworkThreads networkThreads;
     private final Supplier<CatalogSnapshot> catalog;
     /** Queries that wait for a shard's new owner use no CPU, and have a limit of their own. */
     private final IntSupplier waitingQueryCount;
@@ -59,9 +64,13 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
 
         boolean isRefused;
 
-        /** Set for a DoPut call that starts on the network thread. */
+        /** Set for a call that starts on the network thread: accepts the messages that are handled there. */
         @Nullable
-        SmallIngestFilter ingestFilter;
+        Predicate<Object> messageFilter;
+
+        /** Set for a DoGet call that starts on the network thread. */
+        @Nullable
+        CallThreads queryThreads;
 
         volatile boolean hasSucceeded;
 
@@ -76,7 +85,12 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
         }
     }
 
-    public CallExecutors(RequestThreads threads, Supplier<CatalogSnapshot> catalog, IntSupplier waitingQueryCount) {
+    public CallExecutors(
+            RequestThreads threads,
+            NetworkThreads networkThreads,
+            Supplier<CatalogSnapshot> catalog,
+            IntSupplier waitingQueryCount) {
+        this.networkThreads = networkThreads;
         this.waitingQueryCount = waitingQueryCount;
         this.catalog = catalog;
         this.threads = threads;
@@ -110,10 +124,14 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
         CallState state = STATE_KEY.get();
         if (!state.isRefused) {
-            ServerCall.Listener<Q> listener = next.startCall(call, headers);
-            return state.ingestFilter == null
+            ServerCall.Listener<Q> listener = state.queryThreads == null
+                    ? next.startCall(call, headers)
+                    : Contexts.interceptCall(
+                            Context.current().withValue(CallThreads.KEY, state.queryThreads), call, headers, next);
+            return state.messageFilter == null
                     ? listener
-                    : new IngestListener<>(listener, state.ingestFilter, requireNonNull(state.blockingExecutor));
+                    : new NetworkThreadListener<>(
+                            listener, state.messageFilter, requireNonNull(state.blockingExecutor));
         }
         String message =
                 "The storage node is running %d requests, which is its limit, and this tenant has its share of them. Retry after %d ms"
@@ -128,8 +146,9 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
             return null;
         }
         CallState state = STATE_KEY.get();
+        String methodName = call.getMethodDescriptor().getBareMethodName();
         // A write releases its thread before it waits, so queries blocked on an unavailable shard do not stop ingest.
-        boolean isWrite = "DoPut".equals(call.getMethodDescriptor().getBareMethodName());
+        boolean isWrite = "DoPut".equals(methodName);
         Optional<String> tenantName = findTenantName(headers);
         RequestThreads.TenantExecutor executor = threads.getExecutor(tenantName.orElse(MemoryManager.NO_TENANT));
         if (executor.isAtLimit((isWrite ? 2 : 1) * MAX_BUSY_THREAD_COUNT
@@ -137,13 +156,7 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
             state.isRefused = true;
             return null;
         }
-        state.blockingExecutor = executor;
-        if (isWrite && tenantName.isPresent()) {
-            state.ingestFilter = createIngestFilter(tenantName.get());
-            return null;
-        }
-        // Only the handler requests messages, so gRPC reads none before the caller is authenticated.
-        return task -> {
+        state.blockingExecutor = task -> {
             if (state.hasSucceeded) {
                 // Only gRPC's own cleanup remains, which is not worth waking a thread.
                 task.run();
@@ -151,15 +164,28 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
                 executor.execute(task);
             }
         };
+        if (tenantName.isPresent()) {
+            Predicate<String> isTableCached =
+                    tableName -> Tables.isTableCached(catalog.get(), tenantName.get(), tableName);
+            if (isWrite) {
+                SmallIngestFilter filter = new SmallIngestFilter(isTableCached);
+                state.messageFilter = message -> filter.test((Flight.FlightData) message);
+                state.blockingExecutor = executor;
+            } else if ("DoGet".equals(methodName)) {
+                state.messageFilter = CallThreads::isSmallTicket;
+                state.queryThreads =
+                        new CallThreads(networkThreads.findCurrentThread().orElseThrow(), executor, isTableCached);
+            } else if ("GetFlightInfo".equals(methodName)) {
+                state.messageFilter = _ -> false;
+            }
+        }
+        // Only the handler requests messages, so gRPC reads none before the caller is authenticated.
+        return state.messageFilter == null ? state.blockingExecutor : null;
     }
 
     /** The result is empty unless the caller can be authenticated as a tenant without reading the catalog from the store. */
     private Optional<String> findTenantName(Metadata headers) {
         return catalog.get()
                 .findTenantName(BearerTokens.parseTokenOrPassword(headers.get(BearerTokens.AUTHORIZATION_KEY)));
-    }
-
-    private SmallIngestFilter createIngestFilter(String tenantName) {
-        return new SmallIngestFilter(tableName -> Tables.isTableCached(catalog.get(), tenantName, tableName));
     }
 }

@@ -34,7 +34,10 @@ class CallExecutorsTest {
         CompletableFuture<TenantList> response = new CompletableFuture<>();
         ExecutorService threads = Executors.newCachedThreadPool();
         Server server = new CallExecutors(
-                        new RequestThreads(() -> threads), () -> CatalogSnapshot.EMPTY, () -> waitingQueryCount)
+                        new RequestThreads(() -> threads),
+                        new NetworkThreads(),
+                        () -> CatalogSnapshot.EMPTY,
+                        () -> waitingQueryCount)
                 .configureBuilder(
                         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)))
                 .addService(new AdminServiceGrpc.AdminServiceImplBase() {

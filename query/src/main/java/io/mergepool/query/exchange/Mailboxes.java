@@ -68,6 +68,16 @@ public final class Mailboxes {
         return responseOfAllNodes;
     }
 
+    /** Returns whether every other node has sent its last rows of the plan's first exchange. */
+    public boolean hasAllRowsOfFirstExchange() {
+        for (int senderIndex = 0; senderIndex < getNodeCount(); senderIndex++) {
+            if (senderIndex != nodeIndex && !getInbox(0).hasFinished(senderIndex)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Sends the coordinator a message without rows, unless it has had one from this node.  */
     public void sendResponse() {
         if (!hasResponded) {

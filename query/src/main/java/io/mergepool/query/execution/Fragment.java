@@ -1,6 +1,7 @@
 package io.mergepool.query.execution;
 
 import com.google.common.collect.Collections2;
+import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ErrorReason;
 import io.mergepool.common.MergepoolException;
@@ -15,9 +16,12 @@ import io.mergepool.query.pipeline.Pipeline;
 import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.task.TaskGroup;
 import io.mergepool.storage.ShardSnapshot;
+import io.mergepool.storage.scan.ResidentKeys;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** One node's part of a running query. */
 final class Fragment {
@@ -73,6 +77,17 @@ final class Fragment {
                 .size();
     }
 
+    /** Returns whether this node has its snapshots for the lookup {@code plan}, and reads their rows without blocking. */
+    boolean hasResidentRows(PlanNode plan) {
+        List<ByteString> keys = scanPlans
+                .getPlan(ScanPlans.listScans(plan).getFirst())
+                .request()
+                .getKeysList();
+        return read.findSnapshots()
+                .filter(snapshots -> ResidentKeys.areResident(snapshots, keys))
+                .isPresent();
+    }
+
     /** Runs {@code plan} from inside the task group, after {@link FragmentRead#startRead}. The coordinator gets all its rows. */
     Pipeline runPlan(PlanNode plan) {
         read.awaitSnapshots(tasks, exchanges);
@@ -84,8 +99,28 @@ final class Fragment {
         return rows;
     }
 
+    /** Runs {@code step} inside the task group once {@code input} has completed. A failure of either fails the group. */
+    void runAfter(CompletableFuture<?> input, Executor executor, Runnable step) {
+        var _ = input.thenRunAsync(
+                        () -> tasks.callInside(() -> {
+                            step.run();
+                            return this;
+                        }),
+                        executor)
+                .exceptionally(error -> {
+                    tasks.failGroup(error);
+                    return null;
+                });
+    }
+
+    /** Runs {@code plan} on a node other than the coordinator, and ends the fragment when its rows are sent. */
+    void sendResult(PlanNode plan) {
+        runPlan(plan);
+        var _ = exchanges.getSendCompletion().thenRun(this::finishSending);
+    }
+
     /** Ends a fragment whose senders are done. If their receivers needed no rows, they have sent nothing. */
-    void finishSending() {
+    private void finishSending() {
         try {
             mailboxes.sendResponse();
             tasks.finishGroup();

@@ -10,7 +10,9 @@ import io.mergepool.storage.ShardRead;
 import io.mergepool.storage.ShardSnapshot;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** The snapshots of one node's shards, at the commit position of one attempt of a query. */
@@ -82,6 +84,13 @@ final class FragmentRead {
             // A node's first message was its proposal, so only a second one shows that it has its snapshots.
             exchanges.combineValues(new long[1], List.of(Math::max));
         }
+    }
+
+    /** Returns the snapshots of all tables, if they are taken. Call it from inside the task group. */
+    Optional<List<ShardSnapshot>> findSnapshots() {
+        return !negotiatesPosition && acquisition.state() == Future.State.SUCCESS
+                ? Optional.of(acquisition.resultNow())
+                : Optional.empty();
     }
 
     /** Returns the position that was sent or negotiated. Call it after {@link #awaitSnapshots}. */

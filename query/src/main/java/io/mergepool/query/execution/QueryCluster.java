@@ -8,7 +8,9 @@ import io.mergepool.query.plan.PlanNode;
 import io.mergepool.storage.ShardRead;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.IntFunction;
 
 /** What the query engine needs from its node and that node's group. Thread-safe. */
@@ -42,6 +44,9 @@ public interface QueryCluster {
 
     /** Does not block. Queries that move many rows have a link of their own, so that they do not delay lookups. */
     QueryLink getLink(QueryNode node, boolean isBulk);
+
+    /** Returns the calling thread if it is a network thread. Its tasks must not block. */
+    Optional<ScheduledExecutorService> findNetworkThread();
 
     /** Does not block. */
     double getTenantWeight(String tenantName);

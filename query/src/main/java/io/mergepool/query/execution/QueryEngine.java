@@ -21,6 +21,7 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.query.QueryOptions;
 import io.mergepool.query.ReadTracker;
 import io.mergepool.query.RunningStatement;
+import io.mergepool.query.StartedQuery;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.aggregation.SummaryCache;
 import io.mergepool.query.exchange.Mailboxes;
@@ -28,7 +29,6 @@ import io.mergepool.query.exchange.QueryLink;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.plan.TableStatistics;
-import io.mergepool.query.scan.ScanPlan;
 import io.mergepool.query.task.TaskGroup;
 import io.mergepool.query.task.TaskScheduler;
 import io.mergepool.storage.scan.ColumnPageCache;
@@ -37,20 +37,19 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +69,12 @@ public final class QueryEngine implements AutoCloseable {
     /** For each tenant. Each holds a thread on every owner, and more would only share the same CPUs. A permit ends with the first batch. */
     private static final int MAX_STARTING_BULK_QUERY_COUNT = 32;
 
+    /** For each tenant. Its further queries run on other threads, so that a burst delays a network thread by a few milliseconds at most. */
+    private static final int MAX_NETWORK_THREAD_QUERY_COUNT = 64;
+
+    /** A larger fragment has long keys. */
+    private static final int MAX_NETWORK_THREAD_FRAGMENT_BYTES = 4096;
+
     private static final long DECODED_BYTES_PER_PLAN_BYTE = 16;
 
     private record Registration(Fragment fragment, @Nullable QueryOptions options, long startNanos) {}
@@ -85,6 +90,8 @@ public final class QueryEngine implements AutoCloseable {
 
     private final TaskScheduler scheduler;
     private final TenantSemaphore bulkQueryPermits = new TenantSemaphore(MAX_STARTING_BULK_QUERY_COUNT);
+
+    private final TenantSemaphore networkThreadPermits = new TenantSemaphore(MAX_NETWORK_THREAD_QUERY_COUNT);
 
     /** Lookups run outside the scheduler, so only this limits the CPUs that costly ones take. */
     private final TenantSemaphore costlyLookupPermits;
@@ -125,10 +132,50 @@ public final class QueryEngine implements AutoCloseable {
 
     /** Like {@link #executeQuery(PlanNode, QueryOptions)} after attempts that used {@code usedTime} of the timeout. */
     public BatchIterator executeQuery(PlanNode plan, QueryOptions options, Duration usedTime) {
-        PlanFragment.Builder template = PlanFragment.newBuilder().setSplitsRowLimit(true);
-        while (true) {
+        return awaitAttempts(createAttempt(plan, options, usedTime, createTemplate()), plan, options, usedTime);
+    }
+
+    /** See {@link io.mergepool.query.QueryRunner#startQuery}. Its result fails as {@link #executeQuery} does. */
+    public CompletableFuture<StartedQuery> startQuery(PlanNode plan, QueryOptions options) {
+        try {
+            QueryAttempt attempt = createAttempt(plan, options, Duration.ZERO, createTemplate());
+            StartedQuery query = attempt.withCompletion(() -> awaitAttempts(attempt, plan, options, Duration.ZERO));
+            return (attempt.canStartOnNetworkThread()
+                            ? claimNetworkThread(attempt.fragment)
+                            : Optional.<ScheduledExecutorService>empty())
+                    .map(thread -> attempt.startOnNetworkThread(thread).thenApply(_ -> query))
+                    .orElseGet(() -> CompletableFuture.completedFuture(query));
+        } catch (MergepoolException error) {
+            return CompletableFuture.completedFuture(() -> {
+                throw error;
+            });
+        }
+    }
+
+    /** Returns the calling thread, if it is a network thread and the tenant has a permit, which ends with {@code fragment}. */
+    private Optional<ScheduledExecutorService> claimNetworkThread(Fragment fragment) {
+        String tenantName = fragment.message.getTenantName();
+        Optional<ScheduledExecutorService> thread =
+                cluster.findNetworkThread().filter(_ -> networkThreadPermits.tryAcquirePermit(tenantName));
+        if (thread.isPresent()) {
+            var _ = fragment.tasks.getOutcome().thenRun(() -> networkThreadPermits.releasePermits(tenantName, 1));
+        }
+        return thread;
+    }
+
+    private static PlanFragment.Builder createTemplate() {
+        return PlanFragment.newBuilder().setSplitsRowLimit(true);
+    }
+
+    /** Repeats {@code firstAttempt} without an optimization that has failed. */
+    private BatchIterator awaitAttempts(
+            QueryAttempt firstAttempt, PlanNode plan, QueryOptions options, Duration usedTime) {
+        PlanFragment.Builder template = createTemplate();
+        for (QueryAttempt attempt = firstAttempt;
+                ;
+                attempt = createAttempt(plan, options, usedTime, template.clone())) {
             try {
-                return coordinateQuery(plan, options, usedTime, template.clone());
+                return attempt.awaitResult();
             } catch (MergepoolException error) {
                 if (template.getSplitsRowLimit() && error.getCause() instanceof SortExecutor.ShareExceededException) {
                     template.setSplitsRowLimit(false);
@@ -162,21 +209,22 @@ public final class QueryEngine implements AutoCloseable {
     public TableStatistics readStatistics(TableDefinition table, Duration timeout) {
         QueryOptions options =
                 new QueryOptions(table.tenantName(), "(statistics of " + table.name() + ")", Long.MAX_VALUE, timeout);
-        try (BatchIterator rows = coordinateQuery(
-                new PlanNode.Scan(
-                        table,
-                        IntStream.range(0, table.schema().columns().size())
-                                .boxed()
-                                .toList(),
-                        Expression.TRUE),
-                options,
-                Duration.ZERO,
-                PlanFragment.newBuilder().setReadsStatistics(true))) {
+        try (BatchIterator rows = createAttempt(
+                        new PlanNode.Scan(
+                                table,
+                                IntStream.range(0, table.schema().columns().size())
+                                        .boxed()
+                                        .toList(),
+                                Expression.TRUE),
+                        options,
+                        Duration.ZERO,
+                        PlanFragment.newBuilder().setReadsStatistics(true))
+                .awaitResult()) {
             return StatisticsRows.readStatistics(rows);
         }
     }
 
-    private BatchIterator coordinateQuery(
+    private QueryAttempt createAttempt(
             PlanNode plan, QueryOptions options, Duration usedTime, PlanFragment.Builder message) {
         long startNanos = System.nanoTime();
         MemoryReservation reservation =
@@ -241,74 +289,16 @@ public final class QueryEngine implements AutoCloseable {
             call.removeListener(listener);
             metrics.recordQuery(options.tenantName(), System.nanoTime() - startNanos, error);
         });
-        Supplier<BatchIterator> start = () -> {
-            if (statement != null) {
-                statement.checkNotCancelled();
-            }
-            if (scanPlans.getScans().stream().map(scanPlans::getPlan).anyMatch(ScanPlan::isEmpty)) {
-                checkCurrentNames(scanPlans.getScans(), tasks);
-            }
-            if (nodes.size() > 1) {
-                message.setPlan(PlanEncoder.encodePlan(plan));
-            }
-            int ownerCount = nodes.size() - (shards.getFirst().isEmpty() ? 1 : 0);
-            ReadTracker reads = ownerCount == 0 ? null : options.reads();
-            if (reads != null && reads.hasReads() && !message.getNegotiatesPosition()) {
-                message.setCommitPosition(reads.getPosition());
-            } else if ((ownerCount > 1 || reads != null) && !readsStatistics && !message.getNegotiatesPosition()) {
-                choosePosition(message, scanPlans.getScans().iterator().next().table(), tasks);
-            }
-            try {
-                for (int index = 1; index < nodes.size(); index++) {
-                    fragment.mailboxes.sendMessage(
-                            index,
-                            QueryMessage.newBuilder()
-                                    .setFragment(message.setNodeIndex(index)
-                                            .setFirstSequenceIndex(message.getFirstSequenceIndex()
-                                                    + shards.get(index - 1).size())
-                                            .clearShards()
-                                            .addAllShards(shards.get(index))));
-                }
-            } finally {
-                // A node ignores an end that precedes its fragment, so an end during this loop is announced again.
-                if (tasks.getOutcome().isDone()) {
-                    fragment.announceEnd(tasks.getOutcome().join());
-                }
-            }
-            tasks.awaitFuture(fragment.read.startRead(message));
-            BatchIterator result = new ResultBatches(fragment, fragment.exchanges.openResult(fragment.runPlan(plan)));
-            if (reads != null) {
-                for (PlanNode.Scan scan : ScanPlans.listScans(plan)) {
-                    reads.addScan(scan.table(), scanPlans.getPlan(scan));
-                }
-                if (sequenceScan.isPresent()) {
-                    reads.setSequences(shards.stream().flatMap(List::stream).toList(), fragment.read.getSequences());
-                }
-                reads.addPosition(fragment.read.getPosition());
-            }
-            return result;
-        };
-        return tasks.callInside(() -> message.getReadsStatistics() || !(isBulk || cost.isCostly())
-                ? start.get()
-                : (isBulk ? bulkQueryPermits : costlyLookupPermits)
-                        .callWithPermits(options.tenantName(), 1, tasks::awaitFuture, start));
-    }
-
-    /** No owner checks the table of a scan that reads no shard. Reading a position updates this node's catalog. */
-    private void checkCurrentNames(Set<PlanNode.Scan> scans, TaskGroup tasks) {
-        CompletableFuture<Long> position =
-                cluster.readCommitPosition(scans.iterator().next().table());
-        tasks.awaitFuture(position);
-        var _ = position.join();
-        var _ = cluster.checkNames(scans);
-    }
-
-    /** Blocks for the leader's position. Without one the owners negotiate it, since they may still reach a leader. */
-    private void choosePosition(PlanFragment.Builder message, TableDefinition table, TaskGroup tasks) {
-        CompletableFuture<OptionalLong> position =
-                cluster.readCommitPosition(table).thenApply(OptionalLong::of).exceptionally(_ -> OptionalLong.empty());
-        tasks.awaitFuture(position);
-        position.join().ifPresentOrElse(message::setCommitPosition, () -> message.setNegotiatesPosition(true));
+        return new QueryAttempt(
+                plan,
+                options,
+                cluster,
+                message,
+                fragment,
+                shards,
+                readsStatistics || !(isBulk || cost.isCostly())
+                        ? null
+                        : isBulk ? bulkQueryPermits : costlyLookupPermits);
     }
 
     /** The error is final only if one attempt of the tenant's own query has had the whole timeout. */
@@ -401,23 +391,29 @@ public final class QueryEngine implements AutoCloseable {
                         ? coordinatorLink
                         : peerLinks.addPeerLink(queryId, cluster.getLink(message.getNodes(index), true)));
         fragment.mailboxes.getLink(Mailboxes.COORDINATOR);
-        var _ = fragment.read
-                .startRead(message)
-                .thenRunAsync(
-                        () -> fragment.tasks.callInside(() -> {
-                            memory.awaitHeapHeadroom(DECODED_BYTES_PER_PLAN_BYTE * message.getSerializedSize());
-                            PlanNode plan = PlanDecoder.decodePlan(message.getPlan(), cluster::getTable);
-                            fragment.tasks
-                                    .getMemory()
-                                    .reserveBytes(PlanCost.measurePlan(plan).estimateHeapBytes());
-                            fragment.runPlan(plan);
-                            var _ = fragment.exchanges.getSendCompletion().thenRun(fragment::finishSending);
-                            return fragment;
-                        }),
-                        message.getOnlyCopiesRows() ? lookupPool : planExecutors.apply(message.getTenantName()))
-                .exceptionally(error -> {
-                    fragment.tasks.failGroup(error);
-                    return null;
+        Executor blockingExecutor =
+                message.getOnlyCopiesRows() ? lookupPool : planExecutors.apply(message.getTenantName());
+        Optional<? extends Executor> networkThread =
+                message.getIsLookup() && message.getSerializedSize() <= MAX_NETWORK_THREAD_FRAGMENT_BYTES
+                        ? claimNetworkThread(fragment)
+                        : Optional.empty();
+        fragment.runAfter(
+                fragment.read.startRead(message),
+                networkThread.isPresent() ? networkThread.get() : blockingExecutor,
+                () -> {
+                    memory.awaitHeapHeadroom(DECODED_BYTES_PER_PLAN_BYTE * message.getSerializedSize());
+                    PlanNode plan = PlanDecoder.decodePlan(message.getPlan(), cluster::getTable);
+                    fragment.tasks
+                            .getMemory()
+                            .reserveBytes(PlanCost.measurePlan(plan).estimateHeapBytes());
+                    if (networkThread.isEmpty() || fragment.hasResidentRows(plan)) {
+                        fragment.sendResult(plan);
+                    } else {
+                        fragment.runAfter(
+                                CompletableFuture.completedFuture(null),
+                                blockingExecutor,
+                                () -> fragment.sendResult(plan));
+                    }
                 });
     }
 

@@ -51,6 +51,11 @@ final class ResultBatches implements BatchIterator {
     }
 
     @Override
+    public boolean isExhausted() {
+        return isExhausted && firstBatch == null;
+    }
+
+    @Override
     public void close() {
         tasks.finishGroup();
     }

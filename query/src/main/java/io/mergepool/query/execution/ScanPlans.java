@@ -27,6 +27,11 @@ import java.util.function.IntFunction;
 final class ScanPlans {
     private static final int MAX_FEW_ROW_COUNT = 1024;
 
+    /** Keys times columns. Each value may be in a page of its own. */
+    private static final int MAX_LOOKUP_VALUE_COUNT = 64;
+
+    private static final int MAX_LOOKUP_KEY_COUNT = 8;
+
     private final IdentityHashMap<PlanNode.Scan, ScanPlan> plans = new IdentityHashMap<>(2);
 
     private final MemoryReservation memory;
@@ -106,6 +111,22 @@ final class ScanPlans {
                         && onlyCopiesRows(project.input());
             case PlanNode.Sort sort -> onlyCopiesRows(sort.input());
             case PlanNode.Limit limit -> onlyCopiesRows(limit.input());
+            default -> false;
+        };
+    }
+
+    /** Returns whether {@code plan} only copies a few values of rows that it selects by key, in one exchange. */
+    boolean isLookup(PlanNode plan) {
+        return switch (plan) {
+            case PlanNode.Scan scan -> {
+                int keyCount = getPlan(scan).request().getKeysCount();
+                yield keyCount > 0
+                        && keyCount <= MAX_LOOKUP_KEY_COUNT
+                        && keyCount * scan.columnIndexes().size() <= MAX_LOOKUP_VALUE_COUNT
+                        && onlyCopiesRows(scan);
+            }
+            case PlanNode.Project project -> onlyCopiesRows(project) && isLookup(project.input());
+            case PlanNode.Limit limit -> isLookup(limit.input());
             default -> false;
         };
     }

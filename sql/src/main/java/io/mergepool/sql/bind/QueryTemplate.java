@@ -91,6 +91,37 @@ public final class QueryTemplate {
         return catalog.findTable(table.name()).filter(table::equals).isPresent();
     }
 
+    public String getTableName() {
+        return table.name();
+    }
+
+    /** Returns whether the condition only compares columns with values, so that planning and selecting keys take microseconds. */
+    public boolean hasSimpleCondition() {
+        return isSimpleCondition(where);
+    }
+
+    private static boolean isSimpleCondition(ExpressionSyntax condition) {
+        return condition instanceof ExpressionSyntax.Operation operation
+                && switch (operation.operator()) {
+                    case AND -> operation.operands().stream().allMatch(QueryTemplate::isSimpleCondition);
+                    case EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
+                        operation.operands().stream().allMatch(QueryTemplate::isSimpleOperand);
+                    default -> false;
+                };
+    }
+
+    private static boolean isSimpleOperand(ExpressionSyntax operand) {
+        return switch (operand) {
+            case ExpressionSyntax.RowConstructor row ->
+                row.elements().stream().allMatch(QueryTemplate::isSimpleOperand);
+            case ExpressionSyntax.ColumnName _,
+                    ExpressionSyntax.Parameter _,
+                    ExpressionSyntax.Literal _,
+                    ExpressionSyntax.UntypedLiteral _ -> true;
+            default -> false;
+        };
+    }
+
     /** Returns a measure of the heap size, in columns. */
     public int countColumns() {
         return fields.size() + unfilteredQuery.columns().size();

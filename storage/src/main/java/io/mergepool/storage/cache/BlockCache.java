@@ -269,6 +269,11 @@ public final class BlockCache implements FileCache, AutoCloseable {
     }
 
     @Override
+    public boolean isResident(FileMetadata file) {
+        return !writer.pageCachePolicy.prefetchesScans() && isLocal(file);
+    }
+
+    @Override
     public void prefetchRange(FileMetadata file, long offset, int length) {
         BlockCacheFile openFile = openFiles.get(file.getName());
         if (openFile == null) {

@@ -38,6 +38,11 @@ public interface FileCache {
         return true;
     }
 
+    /** Returns whether reads of an open file are expected to wait for neither the object store nor the disk. */
+    default boolean isResident(FileMetadata file) {
+        return isLocal(file);
+    }
+
     /** Announces a read of a file's bytes, so that their transfer overlaps other work. Does not block. */
     default void prefetchRange(FileMetadata file, long offset, int length) {}
 

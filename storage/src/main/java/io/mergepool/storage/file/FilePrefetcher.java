@@ -59,6 +59,10 @@ public final class FilePrefetcher {
         return cache.isLocal(metadata);
     }
 
+    public boolean isResident() {
+        return cache.isResident(metadata);
+    }
+
     /** See {@link FileCache#startRead}. */
     public <T> Supplier<T> startRead(Supplier<T> read) {
         return cache.startRead(metadata, read);

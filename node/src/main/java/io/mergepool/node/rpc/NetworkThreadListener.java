@@ -4,20 +4,18 @@ import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.ServerCall;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
-import org.apache.arrow.flight.impl.Flight;
 
 /**
- * Handles a DoPut call on its network thread up to the first message that could block or take long, and on request
+ * Handles a call on its network thread up to the first message that could block or take long, and on request
  * threads from then on. The delegate requests the next message after it has handled one, so flow control is unchanged.
  */
-final class IngestListener<Q> extends ServerCall.Listener<Q> {
+final class NetworkThreadListener<Q> extends ServerCall.Listener<Q> {
     private final ServerCall.Listener<Q> delegate;
-    private final Predicate<Flight.FlightData> isNonBlocking;
+    private final Predicate<Object> isNonBlocking;
     private final Executor blockingExecutor;
     private Executor executor = MoreExecutors.directExecutor();
 
-    IngestListener(
-            ServerCall.Listener<Q> delegate, Predicate<Flight.FlightData> isNonBlocking, Executor blockingExecutor) {
+    NetworkThreadListener(ServerCall.Listener<Q> delegate, Predicate<Object> isNonBlocking, Executor blockingExecutor) {
         this.delegate = delegate;
         this.isNonBlocking = isNonBlocking;
         this.blockingExecutor = blockingExecutor;
@@ -25,7 +23,7 @@ final class IngestListener<Q> extends ServerCall.Listener<Q> {
 
     @Override
     public void onMessage(Q message) {
-        if (executor.equals(MoreExecutors.directExecutor()) && !isNonBlocking.test((Flight.FlightData) message)) {
+        if (executor.equals(MoreExecutors.directExecutor()) && !isNonBlocking.test(message)) {
             executor = MoreExecutors.newSequentialExecutor(blockingExecutor);
         }
         executor.execute(() -> delegate.onMessage(message));
