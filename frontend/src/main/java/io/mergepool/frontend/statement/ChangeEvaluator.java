@@ -1,7 +1,7 @@
 package io.mergepool.frontend.statement;
 
-import io.mergepool.common.ErrorCode;
-import io.mergepool.common.MergepoolException;
+import static java.util.Objects.requireNonNull;
+
 import io.mergepool.format.Column;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchIterator;
@@ -23,6 +23,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Computes the upserts and tombstones of one evaluation of an INSERT, UPDATE or DELETE. Changes no table. */
 final class ChangeEvaluator {
@@ -31,6 +32,7 @@ final class ChangeEvaluator {
     private final ReadTracker reads;
     private final ChangeSet changes;
     private long rowCount;
+    private @Nullable RowBatch lastRows;
 
     ChangeEvaluator(Session session, RunningStatement statement, ReadTracker reads, ChangeSet changes) {
         this.session = session;
@@ -44,9 +46,20 @@ final class ChangeEvaluator {
         switch (plan) {
             case StatementPlan.Insert insert -> evaluateInsert(insert);
             case StatementPlan.QueryMutation mutation -> evaluateQuery(mutation);
-            case StatementPlan.Mutation mutation -> evaluateParameterRows(mutation);
+            case StatementPlan.Mutation mutation -> evaluateParameterRows(mutation, null);
         }
         return rowCount;
+    }
+
+    /** Like {@link #evaluatePlan}, for a table that has only {@code row}. Reads nothing. */
+    long evaluateOnRow(StatementPlan.Mutation plan, RowBatch row) {
+        evaluateParameterRows(plan, row);
+        return rowCount;
+    }
+
+    /** Returns the last nonempty batch of changed rows. */
+    RowBatch getLastRows() {
+        return requireNonNull(lastRows);
     }
 
     private void evaluateInsert(StatementPlan.Insert insert) {
@@ -65,9 +78,6 @@ final class ChangeEvaluator {
             RowValidator.checkRows(schema, rows, _ -> "UPDATE");
             addRows(mutation.table(), rows);
         });
-        if (!mutation.isDelete()) {
-            checkColumnCount(mutation.table());
-        }
     }
 
     private static RowBatch createTombstones(TableSchema schema, RowBatch keys) {
@@ -89,7 +99,7 @@ final class ChangeEvaluator {
     }
 
     /** Reads each candidate row once, and applies the changes to it in turn. */
-    private void evaluateParameterRows(StatementPlan.Mutation plan) {
+    private void evaluateParameterRows(StatementPlan.Mutation plan, @Nullable RowBatch givenRow) {
         TableDefinition table = plan.table();
         StatementTimer timer = new StatementTimer(session.limits().queryTimeout(), () -> {
             statement.checkNotCancelled();
@@ -100,25 +110,17 @@ final class ChangeEvaluator {
             if (!mutator.canMatchRows()) {
                 return;
             }
-            List<Integer> columnIndexes =
-                    IntStream.range(0, table.schema().columns().size()).boxed().toList();
-            readRows(
-                    new PlanNode.Scan(table, columnIndexes, mutator.createCandidateCondition()),
-                    candidates -> mutator.computeChanges(candidates, rows -> addRows(table, rows)));
-        }
-        checkColumnCount(table);
-    }
-
-    /** An UPDATE writes whole rows, so it would clear a column that was added between its planning and its snapshot. */
-    private void checkColumnCount(TableDefinition table) {
-        if (session.warehouse()
-                .findTable(table.tenantName(), table.name())
-                .filter(current -> current.schema().columns().size()
-                        == table.schema().columns().size())
-                .isEmpty()) {
-            throw new MergepoolException(
-                    ErrorCode.NOT_FOUND,
-                    "Table %s was altered or dropped during the statement".formatted(table.name()));
+            Consumer<RowBatch> consumer =
+                    candidates -> mutator.computeChanges(candidates, rows -> addRows(table, rows));
+            if (givenRow == null) {
+                List<Integer> columnIndexes = IntStream.range(
+                                0, table.schema().columns().size())
+                        .boxed()
+                        .toList();
+                readRows(new PlanNode.Scan(table, columnIndexes, mutator.createCandidateCondition()), consumer);
+            } else {
+                consumer.accept(givenRow);
+            }
         }
     }
 
@@ -137,5 +139,8 @@ final class ChangeEvaluator {
         statement.addRowCount(rows.rowCount());
         changes.addRows(table, rows);
         rowCount += rows.rowCount();
+        if (rows.rowCount() > 0) {
+            lastRows = rows;
+        }
     }
 }

@@ -6,6 +6,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ErrorReason;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRequest;
 import io.mergepool.query.ChangeSet;
@@ -17,6 +18,7 @@ import io.mergepool.query.TableDefinition;
 import io.mergepool.sql.plan.StatementPlan;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * One attempt of a statement that changes rows or the catalog, in one commit record. An INSERT, UPDATE or DELETE is a query at one
  * position, which is repeated while the leader reports a conflict. See docs/protocol.md.
  */
-public final class DmlExecution {
+final class DmlExecution {
     private static final Logger LOGGER = LoggerFactory.getLogger(DmlExecution.class);
 
     private final Session session;
@@ -34,20 +36,27 @@ public final class DmlExecution {
     private final String sql;
     private final @Nullable WriteAttempt attempt;
     private final Supplier<StatementPlan> planner;
+    private final RowQueues rowQueues;
 
     /**
      * @param attempt null if the client sent no request id
      * @param planner returns the plan for the current catalog and time
      */
-    public DmlExecution(Session session, String sql, @Nullable WriteAttempt attempt, Supplier<StatementPlan> planner) {
+    DmlExecution(
+            Session session,
+            RowQueues rowQueues,
+            String sql,
+            @Nullable WriteAttempt attempt,
+            Supplier<StatementPlan> planner) {
         this.session = session;
+        this.rowQueues = rowQueues;
         this.sql = sql;
         this.attempt = attempt;
         this.planner = planner;
     }
 
     /** Blocks until the changes are durable, and returns the number of changed rows. */
-    public long commitStatement() {
+    long commitStatement() {
         try (RunningStatement statement = session.queries().registerStatement(session.tenantName(), sql)) {
             return commitAttempt(statement).getRowCount();
         }
@@ -86,33 +95,48 @@ public final class DmlExecution {
 
     private CommitOutcome commitPlan(RunningStatement statement, StatementPlan.RowChanges plan) {
         ConflictPolicy policy = new ConflictPolicy(statement.getStatementId(), plan instanceof StatementPlan.Insert);
-        while (true) {
-            try {
-                return commitEvaluation(statement, plan, policy);
-            } catch (RuntimeException cause) {
-                MergepoolException error = GrpcErrors.toMergepoolException(cause);
-                boolean isConflict = error.getReason() == ErrorReason.CONFLICT;
-                if (isConflict) {
-                    policy.recordConflict();
-                }
-                if (!isConflict
-                        || stopwatch.elapsed().compareTo(session.limits().queryTimeout()) >= 0) {
-                    releasePriority(policy);
-                    throw error;
+        try (RowQueues.Entry queueEntry = rowQueues.tryAddStatement(plan)) {
+            while (true) {
+                try {
+                    return commitEvaluation(statement, plan, policy, queueEntry);
+                } catch (RuntimeException cause) {
+                    MergepoolException error = GrpcErrors.toMergepoolException(cause);
+                    boolean isConflict = error.getReason() == ErrorReason.CONFLICT;
+                    if (isConflict) {
+                        policy.recordConflict();
+                    }
+                    if (!isConflict || hasTimedOut()) {
+                        releasePriority(policy);
+                        throw error;
+                    }
                 }
             }
         }
     }
 
+    private boolean hasTimedOut() {
+        return stopwatch.elapsed().compareTo(session.limits().queryTimeout()) >= 0;
+    }
+
+    /** @param queueEntry null unless the statement changes a single key */
     private CommitOutcome commitEvaluation(
-            RunningStatement statement, StatementPlan.RowChanges plan, ConflictPolicy policy) {
+            RunningStatement statement,
+            StatementPlan.RowChanges plan,
+            ConflictPolicy policy,
+            RowQueues.@Nullable Entry queueEntry) {
+        Optional<CommitOutcome> chainedOutcome = queueEntry == null
+                ? Optional.empty()
+                : tryCommitInChain(statement, (StatementPlan.Mutation) plan, queueEntry);
+        if (chainedOutcome.isPresent()) {
+            return chainedOutcome.get();
+        }
         statement.startEvaluation();
         Duration startTime = stopwatch.elapsed();
         ReadTracker reads = new ReadTracker(policy.isAsOfSnapshot() ? plan.table() : null);
         try (ChangeSet changes = session.createChangeSet(statement::checkNotCancelled)) {
-            long rowCount = new ChangeEvaluator(session, statement, reads, changes).evaluatePlan(plan);
-            CommitRequest.Builder request = CommitRequest.newBuilder();
-            request.getRecordBuilder().getOutcomeBuilder().setRowCount(rowCount);
+            ChangeEvaluator evaluator = new ChangeEvaluator(session, statement, reads, changes);
+            long rowCount = evaluator.evaluatePlan(plan);
+            CommitRequest.Builder request = createRequest(rowCount);
             if (rowCount == 0) {
                 // The statement takes effect at its snapshot, like a query.
                 releasePriority(policy);
@@ -127,8 +151,60 @@ public final class DmlExecution {
                                 reads.toReadSet(), stopwatch.elapsed().minus(startTime)))
                         .addAllWrites(reads.listSnapshotSequences());
             }
+            if (queueEntry != null && rowCount == 0) {
+                queueEntry.close();
+            } else if (queueEntry != null) {
+                request.setReadSet(queueEntry.addChainId(request.getReadSet()));
+                queueEntry.offerChangedRow(evaluator.getLastRows(), request.getReadSet());
+            }
             return commitChanges(statement, plan.table().tableId(), changes, request.build());
         }
+    }
+
+    /** Evaluates the statement on the uncommitted rows that it receives. Returns nothing once it has to read the row itself. */
+    private Optional<CommitOutcome> tryCommitInChain(
+            RunningStatement statement, StatementPlan.Mutation plan, RowQueues.Entry queueEntry) {
+        for (Optional<RowQueues.ChainedRow> input = queueEntry.awaitRow();
+                input.isPresent();
+                input = queueEntry.awaitRow()) {
+            RowQueues.ChainedRow row = input.get();
+            try (ChangeSet changes = session.createChangeSet(statement::checkNotCancelled)) {
+                ChangeEvaluator evaluator = new ChangeEvaluator(session, statement, new ReadTracker(null), changes);
+                if (!tryChangeRow(statement, evaluator, plan, row.row())) {
+                    queueEntry.offerRow(row);
+                    continue;
+                }
+                queueEntry.offerChangedRow(evaluator.getLastRows(), row.readSet());
+                return Optional.of(commitChanges(
+                        statement,
+                        plan.table().tableId(),
+                        changes,
+                        createRequest(1).setReadSet(row.readSet()).build()));
+            } catch (RuntimeException error) {
+                if (GrpcErrors.toMergepoolException(error).getReason() != ErrorReason.CONFLICT || hasTimedOut()) {
+                    throw error;
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** The {@code row} may never be committed, so neither an error nor a row count of 0 is the statement's result. */
+    private boolean tryChangeRow(
+            RunningStatement statement, ChangeEvaluator evaluator, StatementPlan.Mutation plan, RowBatch row) {
+        try {
+            session.checkNotCancelled();
+            statement.startEvaluation();
+            return evaluator.evaluateOnRow(plan, row) > 0;
+        } catch (MergepoolException _) {
+            return false;
+        }
+    }
+
+    private static CommitRequest.Builder createRequest(long rowCount) {
+        CommitRequest.Builder request = CommitRequest.newBuilder();
+        request.getRecordBuilder().getOutcomeBuilder().setRowCount(rowCount);
+        return request;
     }
 
     private CommitOutcome commitChanges(
@@ -155,9 +231,11 @@ public final class DmlExecution {
     private void releasePriority(ConflictPolicy policy) {
         policy.createRelease()
                 .ifPresent(release -> Context.ROOT.run(() -> {
-                    CommitRequest.Builder request = CommitRequest.newBuilder().setReadSet(release);
-                    request.getRecordBuilder().getOutcomeBuilder().setRowCount(0);
-                    var _ = session.warehouse().commitRecord(List.of(), null, request.build());
+                    var _ = session.warehouse()
+                            .commitRecord(
+                                    List.of(),
+                                    null,
+                                    createRequest(0).setReadSet(release).build());
                 }));
     }
 

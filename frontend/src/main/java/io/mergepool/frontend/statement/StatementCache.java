@@ -72,6 +72,7 @@ public final class StatementCache {
 
     private final TenantSemaphore longStatementPermits = new TenantSemaphore(MAX_RUNNING_SQL_LENGTH);
 
+    private final RowQueues rowQueues = new RowQueues();
     private final LegacyStatements legacyStatements;
 
     private record TemplateKey(String tenantName, String sql) {}
@@ -279,6 +280,7 @@ public final class StatementCache {
                 : OptionalLong.empty();
         return legacyRowCount.orElseGet(() -> new DmlExecution(
                         session,
+                        rowQueues,
                         sql,
                         requestId == null ? null : caller.createWriteAttempt(session, requestId, tableName),
                         () -> planStatement(session, sql, parameterRows, readCurrentTime()))

@@ -90,7 +90,9 @@ final class MutationBinder {
         List<RowChange> laterChanges =
                 Lists.transform(parameterRows.subList(1, parameterRows.size()), this::bindLaterChange);
         return new StatementPlan.Mutation(
-                usedColumns.hideUnusedColumns(), Iterables.concat(List.of(change), laterChanges));
+                usedColumns.hideUnusedColumns(),
+                Iterables.concat(List.of(change), laterChanges),
+                parameterRows.size() == 1);
     }
 
     /** The values of the first row may have removed a subquery that this one needs. */

@@ -32,8 +32,9 @@ public sealed interface StatementPlan {
      * An UPDATE or DELETE of one key, or with several rows of parameters, that reads only the rows that it changes.
      *
      * @param changes one for each row of parameters
+     * @param hasSingleKey whether there is one change, of one key
      */
-    record Mutation(TableDefinition table, Iterable<RowChange> changes) implements RowChanges {}
+    record Mutation(TableDefinition table, Iterable<RowChange> changes, boolean hasSingleKey) implements RowChanges {}
 
     /**
      * An UPDATE or DELETE whose changes one query computes.
