@@ -15,7 +15,7 @@ catalog ends the cause of its final errors, so an ingest with a request id needs
 version of the catalog. (3) Before a refusal by the catalog is reported, or ignored for `IF [NOT] EXISTS`, the definition's
 id is fenced in the catalog. A tenant keeps [its last 64](bug-evicted-fence-admits-definition.md).
 
-**Open.** An attempt whose call is still open, or whose cancellation is held by a proxy that answers PINGs itself, is exactly
+**Outside the promise.** An attempt whose call is still open, or whose cancellation is held by a proxy that answers PINGs itself, is exactly
 a request that is sent again. The node would have to refuse both for a day. 0.2.0 evaluates such a request anew, and its
 programs rely on that when they create a missing table and send the same batch again. A client that keeps the call open also
 receives its result. Ordering attempts by their arrival does not help, since a paused node or a proxy delivers the first one last. Only
@@ -25,4 +25,5 @@ the client knows the order, and `attempt_number` states it.
 sent again from a machine with an earlier clock gets the old error until that clock has passed the other.
 
 **Test.** `AbandonedAttemptTest`, which was not run without the fix, and `LateAttemptTest`, whose six cases fail without it.
-`UpdateExecutionTest.abandonedAttemptWithoutNumberStaysAborted` shows the open case.
+
+The leader now [orders final errors with commits](deduplication-index.md#final-errors), which replaced all three parts.

@@ -1,6 +1,6 @@
 # A joined UPDATE ends with PARTLY_APPLIED after its shard is claimed again
 
-**Found by** a model developer, by reading, while fixing [one such case](bug-add-column-loses-skipped-keys.md). It is open.
+**Found by** a model developer, by reading, while fixing [one such case](bug-add-column-loses-skipped-keys.md).
 
 **Symptom.** An owner skips a row that a concurrent write has changed. Before the coordinator has the response, `ADD COLUMN` statements or a move
 make a node claim the shard again. The repeated request returns the number of skipped rows without their keys, so the statement cannot
@@ -14,3 +14,5 @@ skipped other rows; a row would then be changed twice. It would not cover a move
 
 **Tests.** In `MutationConflictTest`, `returnsSkippedKeysAfterTwoAddedColumns` and `returnsSkippedKeysOnNewOwner` are expected failures.
 They show the missing keys in the simulation.
+
+**Closed** by deleting the mechanism: a statement is now [one query and one commit record](statements-as-records.md).

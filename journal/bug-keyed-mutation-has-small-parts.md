@@ -22,3 +22,5 @@ The same statements then took 77 s.
 ([SQL](../docs/sql.md#atomicity-and-isolation)).
 
 **Test.** `KeyedPartsTest`.
+
+**Closed** by deleting the mechanism: a statement is now [one query and one commit record](statements-as-records.md).

@@ -32,3 +32,5 @@ subquery's value is still sent once for each key. Both reasons for waiting remai
 **Tests.** In `KeyedScanTest`, `readsEachPageAtMostOncePerSplit` allows 2 to 4 MB of page reads, and reads about 300 MB without the cache.
 On two real nodes, 30 statements left the same rows as in DuckDB. They covered text, composite and sparse keys, repeated keys, 605 columns,
 values of 20 KB, an added column, deleted rows and unmerged deltas.
+
+**Closed** by deleting the mechanism: a statement is now [one query and one commit record](statements-as-records.md).

@@ -24,3 +24,5 @@ move of a shard nor a repeat on another node.
 **Tests.** In `ConcurrentMutationsTest`: `skippedRowIsNotEvaluatedAfterSourceChange`, `repeatDoesNotEvaluateSkippedRowAfterSourceChange` and
 `skippedRowIsEvaluatedAfterUnrelatedWriteToSource`. `statementDoesNotCombineTwoStatesOfSource` is an expected failure. On two real nodes, a swap of
 tables and a swap of columns each lost the row before the fix, and kept it afterwards.
+
+**Closed** by deleting the mechanism: a statement is now [one query and one commit record](statements-as-records.md).

@@ -89,6 +89,25 @@ class BulkStatementTest {
         }
     }
 
+    /** The keys have 77 MiB, and the tombstones lack the table's last columns. */
+    @Test
+    void deletesRowsWhoseKeysExceedOneRecord(TestCluster cluster) {
+        String tenantName = createTenantWithItems(cluster);
+        cluster.runSql(
+                tenantName,
+                "CREATE TABLE pages (id BIGINT, note INT, path VARCHAR, size BIGINT NOT NULL, title VARCHAR, PRIMARY KEY (id, path))");
+        cluster.runSql(tenantName, "INSERT INTO pages SELECT id, 1, payload, 2, 'title' FROM items");
+
+        cluster.runSql(tenantName, "DELETE FROM pages WHERE id % 5 <> 0");
+
+        String totals = "SELECT count(*) AS row_count, max(id % 5) AS remainder, min(size) AS size FROM pages";
+        String expectedTotals = "row_count,remainder,size\n%d,0,2\n".formatted(Math.ceilDiv(ROW_COUNT, 5));
+        assertThat(cluster.runSql(tenantName, totals)).isEqualTo(expectedTotals);
+        cluster.runCommand("compact", "--tenant", tenantName, "--table=pages", "--wait")
+                .requireOutput();
+        assertThat(cluster.runSql(tenantName, totals)).isEqualTo(expectedTotals);
+    }
+
     @Test
     void serializesConcurrentUpdates(TestCluster cluster) throws Exception {
         String tenantName = createTenantWithItems(cluster);

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The upserts and tombstones of one atomic change of a tenant's tables. It reserves their memory. For one thread at a time. */
 public interface ChangeSet extends AutoCloseable {
     /**
-     * Adds validated {@code rows}, which have every column of {@code table}. Of several rows with one key, the last one applies.
+     * Adds validated {@code rows}, which have the same leading columns of {@code table} in each call. The others are NULL. Of several rows with one key, the last one applies.
      * Blocks only once the rows exceed one commit record.
      */
     void addRows(TableDefinition table, RowBatch rows);

@@ -74,12 +74,16 @@ final class ChangeEvaluator {
     private void evaluateQuery(StatementPlan.QueryMutation mutation) {
         TableSchema schema = mutation.table().schema();
         readRows(mutation.rowPlan(), result -> {
-            RowBatch rows = mutation.isDelete() ? createTombstones(schema, result) : result;
-            RowValidator.checkRows(schema, rows, _ -> "UPDATE");
-            addRows(mutation.table(), rows);
+            if (mutation.isDelete()) {
+                addRows(mutation.table(), createTombstones(schema, result));
+            } else {
+                RowValidator.checkRows(schema, result, _ -> "UPDATE");
+                addRows(mutation.table(), result);
+            }
         });
     }
 
+    /** The result ends with the last key or version column, like a batch from before the other columns were added. */
     private static RowBatch createTombstones(TableSchema schema, RowBatch keys) {
         Iterator<ColumnVector> keyColumns = keys.columns().iterator();
         // The columns share one vector of NULLs for each representation.
@@ -87,7 +91,8 @@ final class ChangeEvaluator {
                         new RowBatch(keys.rowCount(), List.of(), null), 2, index -> index == 1)
                 .columns();
         List<ColumnVector> columns = new ArrayList<>();
-        for (Column column : schema.columns()) {
+        while (keyColumns.hasNext()) {
+            Column column = schema.columns().get(columns.size());
             columns.add(
                     schema.isTombstoneColumn(columns.size())
                             ? keyColumns.next()

@@ -4,8 +4,10 @@ import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import com.google.common.collect.Sets;
 import io.mergepool.common.ErrorReason;
+import io.mergepool.format.Column;
 import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatches;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.CommitOutcome;
@@ -23,6 +25,7 @@ import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.plan.TableStatistics;
 import io.mergepool.sql.plan.StatementPlan;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -121,7 +124,14 @@ public final class Transaction implements AutoCloseable {
                 writtenKeysByTableId
                         .computeIfAbsent(table.tableId(), _ -> new WrittenKeys(table.schema(), memory))
                         .addRows(table, rows);
-                delegate.addRows(table, rows);
+                List<Column> columns = table.schema().columns();
+                // The tombstones of a DELETE may have fewer columns than the rows of other statements.
+                delegate.addRows(
+                        table,
+                        RowBatches.appendNullColumns(
+                                rows,
+                                columns.size(),
+                                index -> columns.get(index).type().isBytes()));
             }
         }
 
