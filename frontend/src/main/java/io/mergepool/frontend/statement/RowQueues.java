@@ -1,6 +1,5 @@
 package io.mergepool.frontend.statement;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.ReadSet;
@@ -57,7 +56,7 @@ final class RowQueues {
         }
         TableDefinition table = plan.table();
         ScanPlan scan = ScanPlan.create(
-                table.schema(), Iterables.getOnlyElement(mutation.changes()).condition());
+                table.schema(), mutation.changes().iterator().next().condition());
         return scan.isEmpty() || scan.request().getKeysCount() != 1
                 ? null
                 : addEntry(new RowId(
