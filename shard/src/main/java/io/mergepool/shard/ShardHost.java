@@ -11,12 +11,10 @@ import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.NodeStatus;
-import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RenewAttemptRequest;
 import io.mergepool.protocol.RenewAttemptResponse;
 import io.mergepool.protocol.ReportAttemptRequest;
 import io.mergepool.protocol.ReportAttemptResponse;
-import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardBacklogSizes;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.SyntheticJobs;
@@ -92,12 +90,6 @@ public interface ShardHost {
     TableSchema getSchema(ShardId shard);
 
     /**
-     * Adds the columns of {@code schema} that the shard lacks, which are NULL in its rows and in narrower batches. The shard is
-     * released and opened again, so its reads wait and its jobs start anew. No wider batch may be written before this completes.
-     */
-    CompletableFuture<Void> extendSchema(ShardId shard, TableSchema schema);
-
-    /**
      * Marks the manifest dropped; its files are deleted later. Idempotent. Fails with NOT_OWNER while another live node
      * owns the shard.
      */
@@ -119,12 +111,6 @@ public interface ShardHost {
 
     /** Asks the leader of a stream for a value of its deduplication index. Returns -1 if there is none. */
     CompletableFuture<Long> queryIndex(int streamIndex, IndexQuery query);
-
-    /**
-     * Deletes the acknowledged rows in {@code range} by a change of the manifest alone, even at the backlog bound. The shard is
-     * released and opened again, so its reads wait and its jobs start anew.
-     */
-    CompletableFuture<Void> dropPartitions(ShardId shard, PartitionRange range, RequestId requestId);
 
     /** Returns the highest batch number of {@code producerId} that the shard has applied, or -1 if there is none. */
     CompletableFuture<Long> findLastBatchNumber(ShardId shard, String producerId);

@@ -14,12 +14,10 @@ import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.NodeStatus;
-import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RenewAttemptRequest;
 import io.mergepool.protocol.RenewAttemptResponse;
 import io.mergepool.protocol.ReportAttemptRequest;
 import io.mergepool.protocol.ReportAttemptResponse;
-import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardBacklogSizes;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.SyntheticJobs;
@@ -263,11 +261,6 @@ public final class StorageShardHost implements ShardHost {
     }
 
     @Override
-    public CompletableFuture<Void> extendSchema(ShardId shard, TableSchema schema) {
-        return callAsync(() -> shards.extendSchema(shard, schema));
-    }
-
-    @Override
     public CompletableFuture<Void> dropShard(ShardId shard) {
         return callAsync(() -> shards.dropShard(shard));
     }
@@ -339,15 +332,6 @@ public final class StorageShardHost implements ShardHost {
 
     private <T> CompletableFuture<T> callAfterAcknowledgedWrites(ShardId shard, Supplier<CompletableFuture<T>> call) {
         return awaitAcknowledgedWrites(List.of(shard)).thenCompose(_ -> callAsync(call));
-    }
-
-    @Override
-    public CompletableFuture<Void> dropPartitions(ShardId shard, PartitionRange range, RequestId requestId) {
-        Supplier<CompletableFuture<Void>> drop =
-                () -> shards.dropPartitions(shard, range, LedgerStates.createRequest(requestId));
-        return SafetyRule.PARTITION_DROP_COVERS_ACKNOWLEDGED_WRITES.isEnforced()
-                ? callAfterAcknowledgedWrites(shard, drop)
-                : callAsync(drop);
     }
 
     @Override

@@ -11,7 +11,6 @@ import io.mergepool.format.key.DroppedPartitions;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
-import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.PartitionTombstone;
 import io.mergepool.protocol.VisibilityCheckpoint;
 import io.mergepool.storage.cache.FileCache;
@@ -43,7 +42,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -97,66 +95,6 @@ public final class ShardTable implements AutoCloseable {
     /** Opens the live files of a manifest. Blocks to read the checkpoint, the delta files and the base files' metadata. */
     public static ShardTable open(
             TableSchema schema, List<FileMetadata> files, FileMetadata checkpoint, FileCache cache) {
-        return open(
-                schema,
-                files,
-                checkpoint,
-                cache,
-                (table, recovery) -> DeltaReader.readDeltaFiles(
-                        schema,
-                        files,
-                        cache,
-                        (rows, firstSequence) -> table.replayRows(rows, firstSequence, recovery)));
-    }
-
-    /**
-     * Opens {@code files}, which are those of this closed table after a drop of {@code range}, with this table's in-memory
-     * rows instead of a replay. Call it at most once.
-     *
-     * @return nothing if those lack a row of the delta files, or if a base file has a newer row
-     */
-    public Optional<ShardTable> reopenAfterDrop(
-            PartitionRange range, List<FileMetadata> files, FileMetadata checkpoint) {
-        synchronized (pins) {
-            Preconditions.checkState(isClosed, "The table is still open");
-        }
-        Memtable rows = state.memoryRows();
-        SequenceRanges sequences = SequenceRanges.fromDeltaFiles(files);
-        boolean isReusable = sequences.getRangeCount() > 0
-                && files.stream()
-                        .allMatch(file -> file.getKind() == FileKind.DELTA
-                                ? rows.sequences.containsRange(file.getMinSequence(), file.getMaxSequence() + 1)
-                                : file.getMaxSequence() < sequences.getStart(0));
-        if (!isReusable) {
-            return Optional.empty();
-        }
-        return Optional.of(open(
-                getSchema(),
-                files,
-                checkpoint,
-                cache,
-                (table, _) ->
-                        table.adoptRows(rows.dropPartitions(range, DroppedPartitions.fromFiles(getSchema(), files))
-                                .retainRows(sequences))));
-    }
-
-    private void adoptRows(Memtable rows) {
-        List<SortedRun> runs = state.fileSet().runs;
-        if (!runs.isEmpty()) {
-            long[] sequences = rows.listUnsupersededSequences();
-            state.visibility().unsearchedWrites().addWrites(sequences, sequences.length, rows, runs);
-        }
-        rows.hashIndex.removeOtherRows(rows);
-        state.visibility().hiddenRowLog().markIncomplete(rows.lastSequence + 1);
-        state = new ShardState(state.fileSet(), rows, state.snapshotStart(), state.visibility());
-    }
-
-    private static ShardTable open(
-            TableSchema schema,
-            List<FileMetadata> files,
-            FileMetadata checkpoint,
-            FileCache cache,
-            BiConsumer<ShardTable, VisibilityRecovery> loadRows) {
         ShardTable table = new ShardTable(
                 schema,
                 files.stream().filter(file -> file.getKind() != FileKind.DELTA).toList(),
@@ -168,7 +106,8 @@ public final class ShardTable implements AutoCloseable {
             VisibilityRecovery recovery =
                     new VisibilityRecovery(fileSet, VisibilityCheckpoints.restoreBitmaps(bitmaps, fileSet.files));
             table.state.visibility().resolver().deferRecovery(recovery);
-            loadRows.accept(table, recovery);
+            DeltaReader.readDeltaFiles(
+                    schema, files, cache, (rows, firstSequence) -> table.replayRows(rows, firstSequence, recovery));
             return table;
         } catch (RuntimeException e) {
             table.close();

@@ -35,9 +35,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,9 +47,6 @@ public final class OwnedShard {
 
     /** How long a release waits for its flush while the store refuses writes. The rows then stay in the log. */
     private static final Duration REFUSED_FLUSH_TIMEOUT = Duration.ofSeconds(1);
-
-    /** How long a partition drop waits for the admitted writes, while the shard is not served. */
-    private static final Duration ADMITTED_WRITE_TIMEOUT = Duration.ofSeconds(8);
 
     private final HostContext context;
     private final ShardSet shardSet;
@@ -82,8 +77,6 @@ public final class OwnedShard {
     private volatile int streamIndex;
     private boolean isReleasing;
     private long releaseStartNanos;
-    private long editRequestNanos;
-    private UnaryOperator<Manifest> finalEdit = UnaryOperator.identity();
 
     OwnedShard(HostContext context, ShardSet shardSet, StoredManifest claimed, ShardTable table, ShardBacklog backlog) {
         this.context = context;
@@ -302,14 +295,14 @@ public final class OwnedShard {
             flusher.startFlush();
         }
 
-        if ((isServing() && backlog.isReadyToLoad()) || (!isServing() && shouldStopWaitingForLog())) {
+        if ((isServing() && backlog.isReadyToLoad()) || (!isServing() && shardSet.log.isIsolated())) {
             // Placement opens the shard again.
             var _ = releaseShard();
         }
         if (isReleasing
                 && context.hasElapsed(releaseStartNanos, REFUSED_FLUSH_TIMEOUT)
                 && findFlushRefusal().isPresent()) {
-            cancelFlushes();
+            flusher.cancelFlushes();
         }
         Memtable memtable = table.getMemtable();
         if (!memtable.equals(measuredMemtable)) {
@@ -321,12 +314,6 @@ public final class OwnedShard {
                 flusher.getMemoryBytes(),
                 table.estimateFileMetadataBytes(),
                 table.getHiddenRowLogBytes() + ledger.estimateMemoryBytes());
-    }
-
-    /** The waits are a replay, and that of {@link #releaseWithEdit}. A full store never takes the writes in flight. */
-    private boolean shouldStopWaitingForLog() {
-        return shardSet.log.isIsolated()
-                || (hasStoppedServing && context.hasElapsed(editRequestNanos, ADMITTED_WRITE_TIMEOUT));
     }
 
     void handleManifestChange() {
@@ -411,41 +398,15 @@ public final class OwnedShard {
             detachFromLog();
             applier.runAfterDeliveries(() -> writer.failWrites(new MergepoolException(
                     ErrorCode.UNAVAILABLE, "Shard " + BucketLayout.formatShard(id) + " moved during the write")));
-            Consumer<Runnable> flush = SafetyRule.PARTITION_DROP_FLUSHES_FIRST.isEnforced()
-                    ? this::flushReceivedRows
-                    : applier::runAfterDeliveries;
-            flush.accept(() -> manifestWriter.runAfterEdits(this::closeTable));
+            flushReceivedRows(() -> manifestWriter.runAfterEdits(this::closeTable));
         }
-        return release;
-    }
-
-    /**
-     * Releases the shard once its admitted writes have come back from the log, and applies {@code edit} in the last swap. The edit
-     * is omitted if another release starts first, or if the flush is cancelled.
-     */
-    CompletableFuture<Void> releaseWithEdit(UnaryOperator<Manifest> edit) {
-        hasStoppedServing = true;
-        editRequestNanos = context.loop.getNanoTime();
-        context.handleResult(
-                SafetyRule.PARTITION_DROP_WAITS_FOR_STATEMENTS.isEnforced()
-                        ? applier.getPublication().thenApply(_ -> edit)
-                        : CompletableFuture.completedFuture(edit),
-                confirmedEdit -> {
-                    if (!isReleasing) {
-                        finalEdit = confirmedEdit;
-                    }
-                    var _ = releaseShard();
-                },
-                _ -> {
-                    var _ = releaseShard();
-                });
         return release;
     }
 
     /** Starts a release that flushes nothing. */
     void prepareDrop() {
         var _ = releaseShard();
-        cancelFlushes();
+        flusher.cancelFlushes();
         context.environment
                 .fileCache()
                 .discardFiles(KeyRanges.getNames(getManifest().getFilesList()));
@@ -456,12 +417,6 @@ public final class OwnedShard {
         return flusher.isFlushing() ? context.store.findRefusal() : Optional.empty();
     }
 
-    private void cancelFlushes() {
-        // The edit assumes that every row is in a file.
-        finalEdit = UnaryOperator.identity();
-        flusher.cancelFlushes();
-    }
-
     private void closeTable() {
         if (SafetyRule.RELEASE_REPORTS_FINAL_POSITION.isEnforced()) {
             log.reportFinalPosition();
@@ -469,15 +424,14 @@ public final class OwnedShard {
         context.handleResult(
                 context.continueOnLoop(CompletableFuture.runAsync(table::close, serialExecutor))
                         .thenCompose(_ -> shardSet.listAsDraining(id, table)),
-                _ -> manifestWriter.editManifest(
-                        manifest -> StoredManifest.removeOwner(finalEdit.apply(manifest), false), () -> {
-                            LOGGER.info("Released {}", StoredManifest.describeShard(getManifest()));
-                            shardSet.collectors.releaseCollector(this);
-                            shardSet.removeShard(id);
-                            backlog.close();
-                            retention.releaseMemory();
-                            release.complete(null);
-                        }));
+                _ -> manifestWriter.editManifest(manifest -> StoredManifest.removeOwner(manifest, false), () -> {
+                    LOGGER.info("Released {}", StoredManifest.describeShard(getManifest()));
+                    shardSet.collectors.releaseCollector(this);
+                    shardSet.removeShard(id);
+                    backlog.close();
+                    retention.releaseMemory();
+                    release.complete(null);
+                }));
     }
 
     /** Ends the term without any write, because the node has been fenced. */

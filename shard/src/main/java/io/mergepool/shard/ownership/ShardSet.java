@@ -4,11 +4,8 @@ import com.google.common.collect.Lists;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
-import io.mergepool.format.TableSchema;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.NodeStatus;
-import io.mergepool.protocol.PartitionRange;
-import io.mergepool.protocol.ProducerState;
 import io.mergepool.protocol.ShardBacklogSizes;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
@@ -38,7 +35,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -179,13 +175,11 @@ public final class ShardSet {
             OwnedShard shard = shardsById.get(id);
             return shard != null && shard.isServing()
                     ? CompletableFuture.completedFuture(null)
-                    : releaseIfOwned(id)
-                            .thenCompose(_ -> claimAndOpenShard(id, homeStreamIndex, tableOpener::openTable));
+                    : releaseIfOwned(id).thenCompose(_ -> claimAndOpenShard(id, homeStreamIndex));
         });
     }
 
-    private CompletableFuture<Void> claimAndOpenShard(
-            ShardId id, int homeStreamIndex, Function<Manifest, CompletableFuture<ShardTable>> openTable) {
+    private CompletableFuture<Void> claimAndOpenShard(ShardId id, int homeStreamIndex) {
         if (isStopping) {
             throw new MergepoolException(
                     ErrorCode.UNAVAILABLE, "Node " + context.configuration.nodeName() + " is stopping");
@@ -198,16 +192,15 @@ public final class ShardSet {
                         unreadableShards.recordFailure(id, "shard=" + BucketLayout.formatShard(id), error);
                     }
                 })
-                .thenCompose(claimed -> openShard(claimed, homeStreamIndex, openTable));
+                .thenCompose(claimed -> openShard(claimed, homeStreamIndex));
     }
 
-    private CompletableFuture<Void> openShard(
-            StoredManifest claimed, int homeStreamIndex, Function<Manifest, CompletableFuture<ShardTable>> openTable) {
+    private CompletableFuture<Void> openShard(StoredManifest claimed, int homeStreamIndex) {
         Manifest manifest = claimed.manifest();
         CompletableFuture<Void> result = new CompletableFuture<>();
         ShardBacklog shardBacklog = new ShardBacklog(context, backlog, manifest);
         CompletableFuture<ShardTable> opening =
-                shardBacklog.isLoaded() ? openTable.apply(manifest) : tableOpener.openEmptyTable(manifest);
+                shardBacklog.isLoaded() ? tableOpener.openTable(manifest) : tableOpener.openEmptyTable(manifest);
         var _ = opening.whenComplete((table, error) -> context.loop.execute(() -> {
             if (context.termination.isDone()) {
                 shardBacklog.close();
@@ -249,25 +242,6 @@ public final class ShardSet {
         return shard == null ? CompletableFuture.completedFuture(null) : shard.releaseShard();
     }
 
-    /** See {@link io.mergepool.shard.ShardHost#extendSchema}. */
-    public CompletableFuture<Void> extendSchema(ShardId id, TableSchema schema) {
-        return runTransition(id, () -> {
-            OwnedShard shard = getServingShard(id);
-            if (shard.getSchema().columns().size() >= schema.columns().size()) {
-                return CompletableFuture.completedFuture(null);
-            }
-            // The release stops the jobs at once, and ends after the edit.
-            shard.getManifestWriter()
-                    .editManifest(
-                            manifest -> manifest.toBuilder()
-                                    .setSchema(schema.toMessage())
-                                    .build(),
-                            () -> {});
-            return shard.releaseShard()
-                    .thenCompose(_ -> claimAndOpenShard(id, shard.getStreamIndex(), tableOpener::openTable));
-        });
-    }
-
     public CompletableFuture<Void> dropShard(ShardId id) {
         return runTransition(
                 id,
@@ -277,38 +251,6 @@ public final class ShardSet {
                         .thenCompose(_ -> releaseIfOwned(id))
                         .thenCompose(_ -> claims.dropShard(id))
                         .thenRun(() -> unreadableShards.removeShard(id)));
-    }
-
-    /** See {@link io.mergepool.shard.ShardHost#dropPartitions}. */
-    public CompletableFuture<Void> dropPartitions(ShardId id, PartitionRange range, ProducerState request) {
-        Supplier<PartitionDrop> drop = () -> new PartitionDrop(context, getServingShard(id), range, request);
-        return runTransition(
-                id,
-                () -> drop.get()
-                        .checkApplied()
-                        .thenCompose(wasApplied -> wasApplied && SafetyRule.PARTITION_DROP_IS_APPLIED_ONCE.isEnforced()
-                                ? CompletableFuture.completedFuture(true)
-                                : dropAndReopen(id, drop.get())
-                                        .thenCompose(_ -> drop.get().checkApplied()))
-                        .thenAccept(isApplied -> {
-                            if (!isApplied) {
-                                // If the store refuses this flush too, the repeat fails without a release.
-                                OwnedShard shard = getServingShard(id);
-                                shard.getApplier().runAfterDeliveries(shard.getFlusher()::startFlush);
-                                throw context.createNotOwnerError(id);
-                            }
-                        }));
-    }
-
-    private CompletableFuture<Void> dropAndReopen(ShardId id, PartitionDrop drop) {
-        int homeStreamIndex = getServingShard(id).getStreamIndex();
-        return drop.dropAndRelease()
-                .thenCompose(_ -> claimAndOpenShard(
-                        id,
-                        homeStreamIndex,
-                        claimed -> drop.reopenTable(claimed)
-                                .thenCompose(table -> table.map(CompletableFuture::completedFuture)
-                                        .orElseGet(() -> tableOpener.openTable(claimed)))));
     }
 
     /** Releases every shard and admits no other. */

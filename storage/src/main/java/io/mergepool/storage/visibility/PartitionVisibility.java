@@ -11,12 +11,10 @@ import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.PartitionRange;
-import io.mergepool.protocol.PartitionTombstone;
 import io.mergepool.protocol.Versioning;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.file.BaseFile;
 import io.mergepool.storage.memtable.MemoryChunk;
-import io.mergepool.storage.memtable.Memtable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -79,33 +77,6 @@ public final class PartitionVisibility {
         }
         LongVector values = new LongVector(file.readLongPage(columnIndex, pageIndex), null);
         return rowIndex -> dropped.containsRow(values, rowIndex, file.metadata.getMaxSequence());
-    }
-
-    /**
-     * Returns the sequences of those delta files of {@code files} that have no row left once {@code range} is dropped too. The
-     * rows of {@code snapshot} after {@code flushedSequence} count as one more file.
-     */
-    public static SequenceRanges findDroppedDeltas(
-            ShardSnapshot snapshot, List<FileMetadata> files, long flushedSequence, PartitionRange range) {
-        Memtable rows = snapshot.memoryRows;
-        List<FileMetadata> deltas = new ArrayList<>(SequenceRanges.sortDeltaFiles(files));
-        if (rows.lastSequence > flushedSequence) {
-            deltas.add(FileMetadata.newBuilder()
-                    .setMinSequence(flushedSequence + 1)
-                    .setMaxSequence(rows.lastSequence)
-                    .build());
-        }
-        SequenceRanges droppedSequences = SequenceRanges.EMPTY;
-        for (FileMetadata delta : deltas) {
-            FileMetadata marked = delta.toBuilder()
-                    .addDroppedPartitions(
-                            PartitionTombstone.newBuilder().setPartitions(range).setMaxSequence(delta.getMaxSequence()))
-                    .build();
-            if (hasOnlyDroppedRows(snapshot, marked)) {
-                droppedSequences = droppedSequences.appendRange(delta.getMinSequence(), delta.getMaxSequence() + 1);
-            }
-        }
-        return droppedSequences;
     }
 
     /** Returns whether the tombstones of {@code delta} cover all its rows. Starts at the newest row, because the oldest partitions are usually dropped first. */
