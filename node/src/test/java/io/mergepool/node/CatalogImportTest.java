@@ -7,6 +7,8 @@ import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.Secrets;
 import io.mergepool.common.ThreadEventLoop;
+import io.mergepool.format.Column;
+import io.mergepool.format.ColumnType;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.protocol.CatalogTable;
 import io.mergepool.protocol.GroupCatalog;
@@ -44,7 +46,7 @@ class CatalogImportTest {
     void createLegacyTenant(@TempDir Path directory) throws Exception {
         group = new TestGroup(directory);
         catalog = new Catalog("default", group.store, loop);
-        StorageNode node = group.startNode("a");
+        StorageNode node = group.startNode("old");
         token = group.createTenant("shop");
         MergepoolClient client = group.connect(node, token);
         client.execute("CREATE TABLE t (k INT PRIMARY KEY, old_name INT)");
@@ -107,6 +109,24 @@ class CatalogImportTest {
         assertThat(client.queryRows("SELECT k, amount FROM u ORDER BY k"))
                 .containsExactly(List.of(1, 10), List.of(2, 20));
         assertFails(ErrorCode.NOT_FOUND, () -> client.queryRows("SELECT * FROM t"));
+    }
+
+    @Test
+    void hidesColumnThatNoShardHasYet() throws Exception {
+        catalog.applyUpdate(
+                null,
+                (_, builder) -> builder.getTablesBuilder(0)
+                        .getLegacySchemaBuilder()
+                        .addColumns(new Column("note", ColumnType.VARCHAR, true).toMessage()));
+        MergepoolClient client = group.connect(group.startNode("a"), token);
+
+        client.execute("INSERT INTO t VALUES (2, 20)");
+        assertThat(client.queryRows("SELECT * FROM t ORDER BY k")).containsExactly(List.of(1, 10), List.of(2, 20));
+        client.execute("ALTER TABLE t ADD COLUMN note INT");
+        client.execute("UPDATE t SET note = k");
+
+        assertThat(client.queryRows("SELECT * FROM t ORDER BY k"))
+                .containsExactly(List.of(1, 10, 1), List.of(2, 20, 2));
     }
 
     @Test

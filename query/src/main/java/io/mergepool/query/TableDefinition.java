@@ -20,25 +20,6 @@ public record TableDefinition(
     public TableDefinition(String tenantName, String name, long tableId, TableSchema schema, int shardCount) {
         this(tenantName, name, tableId, schema, shardCount, 0);
     }
-    /** Returns this definition with as many columns as {@code storedSchema}, which is an earlier or later schema of the table. Further columns are hidden. */
-    public TableDefinition matchColumns(TableSchema storedSchema) {
-        if (storedSchema.columns().size() == schema.columns().size()) {
-            return this;
-        }
-        SchemaMessage known = schema.toMessage();
-        SchemaMessage.Builder matched = storedSchema.toMessage().toBuilder();
-        for (int index = 0; index < matched.getColumnsCount(); index++) {
-            matched.setColumns(
-                    index,
-                    index < known.getColumnsCount()
-                            ? known.getColumns(index)
-                            : matched.getColumns(index).toBuilder()
-                                    .setName(Column.createHiddenName(index))
-                                    .build());
-        }
-        return new TableDefinition(
-                tenantName, name, tableId, TableSchema.fromMessage(matched.build()), shardCount, version);
-    }
 
     /** Returns the name of each column by index, also of the hidden ones. */
     public List<String> listColumnNames() {

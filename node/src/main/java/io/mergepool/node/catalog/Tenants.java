@@ -198,6 +198,8 @@ public final class Tenants {
     /** No record of the tenant commits after this. A damaged stream logs nothing, so it needs no such edit. */
     private void logDeletion(CatalogTenant tenant) {
         try {
+            // Unlike a commit, a read fails at once if the stream cannot be recovered.
+            var _ = log.readTenant(tenant.getPolicy().getTenantName());
             log.commitEdit(
                     tenant, CatalogEdit.newBuilder().setDeleteTenant(CatalogEdit.DeleteTenant.getDefaultInstance()));
         } catch (MergepoolException error) {

@@ -90,7 +90,11 @@ public final class CatalogEditor {
             if (!names.add(Identifiers.normalizeName(table.getName())) || !tableIds.add(table.getTableId())) {
                 throw createExistsError(table.getName());
             }
-            created.addTables(finishTable(setInitialVersions(table.toBuilder())));
+            TenantTable.Builder imported = setInitialVersions(table.toBuilder());
+            while (TableColumns.hasUnfinishedColumn(imported)) {
+                imported.addColumnNames("");
+            }
+            created.addTables(finishTable(imported));
         }
         return change;
     }

@@ -39,6 +39,12 @@ public final class TableColumns {
         return TableSchema.fromMessage(schema.build());
     }
 
+    /** Returns whether an earlier release has left an ADD COLUMN unfinished, so that only some shards of the imported table may have the column. */
+    public static boolean hasUnfinishedColumn(TenantTableOrBuilder table) {
+        return table.getColumnNamesCount() > 0
+                && table.getColumnNamesCount() < table.getSchema().getColumnsCount();
+    }
+
     /** Returns false if the column exists and {@code addition} allows that. */
     static boolean addColumn(TenantTable.Builder table, CatalogEdit.AddColumn addition) {
         String name = addition.getColumn().getName();

@@ -11,12 +11,14 @@ import io.mergepool.protocol.TenantTable;
 import io.mergepool.shard.catalog.CatalogEditor;
 import io.mergepool.shard.catalog.CatalogPreconditions;
 import io.mergepool.shard.catalog.StreamCatalog;
+import io.mergepool.shard.catalog.TableColumns;
+import java.util.List;
 import java.util.Optional;
 
 /** Checks commit records against the latest catalogs, and logs their edits. Leader loop only. */
 final class CatalogAdmission {
-    /** An upper bound on a section with one DROP_PARTITIONS entry, without its range. */
-    private static final int DROP_SECTION_BYTES = 56;
+    /** An upper bound on a section with one table edit, without its range or schema. */
+    private static final int EDIT_SECTION_BYTES = 56;
 
     private final LeaderTerm term;
     private final LeaderCatalog catalog;
@@ -68,17 +70,30 @@ final class CatalogAdmission {
 
     /** Returns whether {@code edit} frees space or concerns a token, and is small enough for the reserve of a full store. */
     static boolean mayUseReserve(CatalogEdit edit, Optional<CatalogChange> change) {
+        if (edit.getChangeCase() == CatalogEdit.ChangeCase.CHANGE_NOT_SET) {
+            return false;
+        }
         long sizeBytes = change.map(CatalogChange::getSerializedSize).orElse(0);
         if (edit.hasDropPartitions() && change.isPresent()) {
             sizeBytes += (long) change.get().getTenant().getTables(0).getShardCount()
-                    * (DROP_SECTION_BYTES
+                    * (EDIT_SECTION_BYTES
                             + edit.getDropPartitions().getPartitions().getSerializedSize());
+        }
+        for (TenantTable table : listUnfinishedTables(edit)) {
+            sizeBytes += (long) table.getShardCount()
+                    * (EDIT_SECTION_BYTES + table.getSchema().getSerializedSize());
         }
         return switch (edit.getChangeCase()) {
             case CREATE_TENANT, DELETE_TENANT, SET_TOKEN, DROP_TABLE, SET_RETENTION, DROP_PARTITIONS ->
                 sizeBytes <= SlotPipeline.FULL_STORE_SLOT_BYTES;
             default -> false;
         };
+    }
+
+    private static List<TenantTable> listUnfinishedTables(CatalogEdit edit) {
+        return edit.getCreateTenant().getImportedTablesList().stream()
+                .filter(TableColumns::hasUnfinishedColumn)
+                .toList();
     }
 
     /** Seals the open slot if it could exceed what a full store accepts. Call it before any part of the edit's record is added. */
@@ -91,6 +106,9 @@ final class CatalogAdmission {
     /** Adds {@code change}, and the entries for its table's shards, to the open slot. */
     void logChange(CatalogEdit edit, CatalogChange change, boolean mayUseReserve) {
         pipeline.addCatalogChange(change, mayUseReserve);
+        listUnfinishedTables(edit)
+                .forEach(table ->
+                        tableEdits.logSchemaExtension(table.getTableId(), table.getShardCount(), table.getSchema()));
         if (edit.hasAddColumn()) {
             TenantTable table = change.getTenant().getTables(0);
             tableEdits.logSchemaExtension(table.getTableId(), table.getShardCount(), table.getSchema());

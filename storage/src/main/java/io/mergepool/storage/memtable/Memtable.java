@@ -388,19 +388,6 @@ public final class Memtable {
                 this, sequences, removalCount, copiedChunks, copiedRuns, runs, unsortedSequence, dropped, newSchema);
     }
 
-    /** Returns the ascending sequences of the visible rows and tombstones, which hide the older rows of their keys. */
-    public long[] listUnsupersededSequences() {
-        long[] selected = new long[Math.toIntExact(sequences.countSequences())];
-        int count = 0;
-        for (ChunkSlice slice : getSlices()) {
-            for (int rowIndex = slice.startRow; rowIndex < slice.endRow; rowIndex++) {
-                selected[count] = slice.chunk.firstLocation + rowIndex;
-                count += (int) (slice.chunk.getVisibleOrTombstoneBits(rowIndex >>> 6) >>> rowIndex) & 1;
-            }
-        }
-        return Arrays.copyOf(selected, count);
-    }
-
     private List<MemoryRun> retainRuns(SequenceRanges remainingSequences) {
         return runs.stream()
                 .map(run -> run.retainRows(remainingSequences))
