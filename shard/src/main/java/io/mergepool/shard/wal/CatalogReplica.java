@@ -27,7 +27,10 @@ final class CatalogReplica {
     /** The reads that the next call answers. Event loop only, like the other fields that are not volatile. */
     private final List<CompletableFuture<StreamCatalog>> waitingReads = new ArrayList<>();
 
-    private volatile StreamCatalog catalog = StreamCatalog.EMPTY;
+    /** The reads that the call in flight answers. */
+private List<CompletableFuture<StreamCatalog>> sentReads = List.of();
+
+private volatile StreamCatalog catalog = StreamCatalog.EMPTY;
     /** The last version for which the change listener has run. */
     private volatile long publishedVersion;
 
@@ -77,7 +80,14 @@ final class CatalogReplica {
         return read;
     }
 
-    void handleTick() {
+    /** Call it when the stream's record is missing or damaged, so that no leader will answer. */
+void failReads(Throwable error) {
+sentReads.forEach(read -> read.completeExceptionally(error));
+waitingReads.forEach(read -> read.completeExceptionally(error));
+waitingReads.clear();
+}
+
+void handleTick() {
         if (isPolling && context.hasElapsed(lastFetchNanos, POLL_INTERVAL)) {
             startFetch();
         }
@@ -88,17 +98,17 @@ final class CatalogReplica {
             return;
         }
         isFetching = true;
-        List<CompletableFuture<StreamCatalog>> reads = List.copyOf(waitingReads);
+        sentReads = List.copyOf(waitingReads);
         waitingReads.clear();
         LogRequest request = LogRequest.newBuilder()
                 .setCatalogFetch(CatalogFetch.newBuilder()
                         .setStartVersion(catalog.getVersion())
-                        .setIsForRead(!reads.isEmpty()))
+                        .setIsForRead(!sentReads.isEmpty()))
                 .build();
         CompletableFuture<StreamCatalog> update = new CommitSender(context, connection, request, _ -> {})
                 .sendRequest()
                 .thenApplyAsync(response -> applyDelta(response.getCatalogDelta()), context.loop::executeUnordered);
-        reads.forEach(read -> HostContext.forwardOutcome(update, read));
+        sentReads.forEach(read -> HostContext.forwardOutcome(update, read));
         var _ = update.whenComplete((_, _) -> context.loop.executeUnordered(this::finishFetch));
     }
 

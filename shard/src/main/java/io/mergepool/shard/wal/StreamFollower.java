@@ -64,12 +64,17 @@ final class StreamFollower {
         this.context = context;
         this.configuration = context.configuration.log();
         this.connection = new LeaderConnection(
-                context, leaders, streamIndex, error -> List.copyOf(shards).forEach(shard -> shard.handleError(error)));
+                context, leaders, streamIndex, this::handleDamage);
         this.catalog = new CatalogReplica(context, connection, catalogListener);
         this.positionReader = new CommitPositionReader(context, connection, catalog);
     }
 
-    void addShard(ShardLog shard) {
+    private void handleDamage(Throwable error) {
+List.copyOf(shards).forEach(shard -> shard.handleError(error));
+catalog.failReads(error);
+}
+
+void addShard(ShardLog shard) {
         if (shards.isEmpty()) {
             storeRefusal = "";
             connection.findLeader(true);
