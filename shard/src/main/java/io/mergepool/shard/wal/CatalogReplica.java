@@ -28,9 +28,9 @@ final class CatalogReplica {
     private final List<CompletableFuture<StreamCatalog>> waitingReads = new ArrayList<>();
 
     /** The reads that the call in flight answers. */
-private List<CompletableFuture<StreamCatalog>> sentReads = List.of();
+    private List<CompletableFuture<StreamCatalog>> sentReads = List.of();
 
-private volatile StreamCatalog catalog = StreamCatalog.EMPTY;
+    private volatile StreamCatalog catalog = StreamCatalog.EMPTY;
     /** The last version for which the change listener has run. */
     private volatile long publishedVersion;
 
@@ -81,13 +81,13 @@ private volatile StreamCatalog catalog = StreamCatalog.EMPTY;
     }
 
     /** Call it when the stream's record is missing or damaged, so that no leader will answer. */
-void failReads(Throwable error) {
-sentReads.forEach(read -> read.completeExceptionally(error));
-waitingReads.forEach(read -> read.completeExceptionally(error));
-waitingReads.clear();
-}
+    void failReads(Throwable error) {
+        sentReads.forEach(read -> read.completeExceptionally(error));
+        waitingReads.forEach(read -> read.completeExceptionally(error));
+        waitingReads.clear();
+    }
 
-void handleTick() {
+    void handleTick() {
         if (isPolling && context.hasElapsed(lastFetchNanos, POLL_INTERVAL)) {
             startFetch();
         }

@@ -63,18 +63,17 @@ final class StreamFollower {
     StreamFollower(HostContext context, StreamLeaders leaders, int streamIndex, Runnable catalogListener) {
         this.context = context;
         this.configuration = context.configuration.log();
-        this.connection = new LeaderConnection(
-                context, leaders, streamIndex, this::handleDamage);
+        this.connection = new LeaderConnection(context, leaders, streamIndex, this::handleDamage);
         this.catalog = new CatalogReplica(context, connection, catalogListener);
         this.positionReader = new CommitPositionReader(context, connection, catalog);
     }
 
     private void handleDamage(Throwable error) {
-List.copyOf(shards).forEach(shard -> shard.handleError(error));
-catalog.failReads(error);
-}
+        List.copyOf(shards).forEach(shard -> shard.handleError(error));
+        catalog.failReads(error);
+    }
 
-void addShard(ShardLog shard) {
+    void addShard(ShardLog shard) {
         if (shards.isEmpty()) {
             storeRefusal = "";
             connection.findLeader(true);
