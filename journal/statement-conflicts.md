@@ -28,9 +28,17 @@ A conflict is final for every copy of the record, so the sender may report it ev
 ## Commits as of the snapshot
 
 A merge may drop a feed's tombstone before the statement commits, or before a replay. For a key that the statement read, a missing row
-proves the delete, so no tombstone is needed. For an inserted key it proves nothing. Holding tombstones back would need a logged begin
-record and a logged expiry. Instead the leader refuses such a record if a tombstone has one of its keys' hashes. The price is that a
-feed that keeps deleting the keys of a long INSERT waits for one whole evaluation.
+proves the delete, so no tombstone is needed. For an inserted key it proves nothing. The leader therefore refuses such a record if a tombstone
+has one of its keys' hashes. The options for the evaluation after that:
+
+| Option | Result |
+|---|---|
+| Blind writes with tombstones wait, from the fourth conflict on | The first design. A feed waited for a whole evaluation, and the statement needed five |
+| The leader keeps the deleted keys themselves | Its window is bounded, so a fast feed still starves a long statement |
+| The owner keeps tombstones for a time, and logs their expiry as for a version column | Needs a timer, owner appends and a second check at the leader |
+| **The leader logs the begin and the end of a hold** | Chosen. No write waits, and the third evaluation commits. The flush that stores a later tombstone also stores the hold, and the flush that ends it also stores the statement's rows, so every replay finds the tombstones |
+
+A hold is not logged at the first conflict, because most feeds delete none of a statement's keys.
 
 ## What failed
 

@@ -13,7 +13,7 @@ import java.util.Optional;
  *   <li>After any conflict, the statements that would conflict with the next evaluation wait for it.
  *   <li>After the first conflict of a short statement, blind writes wait too.
  *   <li>Otherwise the next evaluation commits as of its snapshot.
- *   <li>If that may insert keys and is refused repeatedly, the blind writes with tombstones wait.
+ *   <li>If that may insert keys and is refused too, the leader makes merges keep the tombstones of later blind writes.
  * </ol>
  *
  * <p>For one thread at a time.
@@ -23,7 +23,6 @@ public final class ConflictPolicy {
     private static final Duration MIN_PRIORITY = Duration.ofMillis(150);
     private static final Duration MAX_PRIORITY = Duration.ofMinutes(10);
     private static final int MAX_DOUBLING_COUNT = 4;
-    private static final int CONFLICT_COUNT_BEFORE_DELAYING_DELETES = 3;
 
     private final long statementId;
     private final boolean mayInsertKeys;
@@ -57,10 +56,7 @@ public final class ConflictPolicy {
         return reads.toBuilder()
                 .setStatementId(statementId)
                 .setPriorityMillis(Comparators.min(priority, MAX_PRIORITY).toMillis())
-                .setDelaysBlindWrites(
-                        conflictCount == 0
-                                ? wasShort
-                                : mayInsertKeys && conflictCount >= CONFLICT_COUNT_BEFORE_DELAYING_DELETES)
+                .setDelaysBlindWrites(conflictCount == 0 && wasShort)
                 .setBlindWriteRule(isAsOfSnapshot() ? asOfRule : BlindWriteRule.REFUSE)
                 .build();
     }

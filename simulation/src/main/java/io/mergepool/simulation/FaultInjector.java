@@ -72,13 +72,17 @@ final class FaultInjector {
 
     private boolean isStopped;
 
-    /** @param changesStreams whether a tenant may have shards in several streams, where it has no commit position */
-    FaultInjector(SimulatedCluster cluster, Placement placement, boolean changesStreams) {
+    /**
+     * @param changesStreams whether a tenant may have shards in several streams, where it has no commit position
+     * @param kindProbability with which each kind of fault is enabled
+     */
+    FaultInjector(SimulatedCluster cluster, Placement placement, boolean changesStreams, double kindProbability) {
         this.cluster = cluster;
         this.simulator = cluster.simulator;
         this.placement = placement;
         this.enabledKinds = Stream.of(Kind.values())
-                .filter(kind -> kind == Kind.MOVE_SHARD || kind == Kind.CHANGE_STREAM || simulator.drawBoolean(0.5))
+                .filter(kind ->
+                        kind == Kind.MOVE_SHARD || kind == Kind.CHANGE_STREAM || simulator.drawBoolean(kindProbability))
                 .filter(kind -> kind != Kind.CHANGE_STREAM || changesStreams)
                 .toList();
         this.hasSuspensions = simulator.drawBoolean(0.5);

@@ -7,6 +7,7 @@ import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
+import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StoreLocation;
 import io.mergepool.shard.ShardHostConfiguration;
@@ -146,7 +147,10 @@ final class RandomScenario {
             cluster.startScheduler();
             return cluster.getSchedulerProcess();
         });
-        FaultInjector faults = new FaultInjector(cluster, placement, changesStreams);
+        // Statements overlap only while all their shards are served.
+        double kindProbability =
+                workload == Workload.STATEMENTS ? simulator.drawElement(List.of(0.05, 0.15, 0.5)) : 0.5;
+        FaultInjector faults = new FaultInjector(cluster, placement, changesStreams, kindProbability);
         faults.start();
         clients.forEach(Client::scheduleRequest);
         scheduleLongQuery();
@@ -339,8 +343,7 @@ final class RandomScenario {
         if (shard.isDropRequested() || owners.size() != 1) {
             return shard.isDropped();
         }
-        if (cluster.bucketChecker.getManifest(shard.id).getSequenceExpiriesCount() > 0) {
-            // A full merge keeps the tombstones that have not expired.
+        if (retainsTombstones(shard.id)) {
             return false;
         }
         CompletableFuture<ShardCompaction> progress =
@@ -348,7 +351,12 @@ final class RandomScenario {
         return simulator.runUntil(progress::isDone, POLL_INTERVAL)
                 && !progress.isCompletedExceptionally()
                 && progress.resultNow().isComplete()
-                && cluster.bucketChecker.getManifest(shard.id).getSequenceExpiriesCount() == 0;
+                && !retainsTombstones(shard.id);
+    }
+
+    private boolean retainsTombstones(ShardId shard) {
+        Manifest manifest = cluster.bucketChecker.getManifest(shard);
+        return manifest.getSequenceExpiriesCount() > 0 || manifest.getTombstoneHoldSequence() > 0;
     }
 
     private void checkMergedShard(ReferenceShard reference) {

@@ -240,7 +240,7 @@ final class StatementClient implements Client {
         List<Long> readIds = readsByKey ? drawSubset(ids) : ids;
         List<ShardId> queriedShards =
                 Stream.concat(targets.stream(), readShards.stream()).distinct().toList();
-        Duration evaluationTime = simulator.drawMillis(0, simulator.drawElement(List.of(0, 0, 300, 2000)));
+        long maxEvaluationMillis = simulator.drawElement(List.of(0, 0, 300, 2000));
         pendingStatementCount++;
         sendRequest(
                 requestNumber,
@@ -273,7 +273,7 @@ final class StatementClient implements Client {
                                     kind == StatementKind.INSERT,
                                     createRequestId(requestNumber),
                                     planner)
-                            .executeStatement(evaluationTime);
+                            .executeStatement(simulator.drawMillis(0, maxEvaluationMillis));
                 },
                 () -> {
                     pendingStatementCount--;

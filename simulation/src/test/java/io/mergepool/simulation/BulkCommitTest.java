@@ -263,6 +263,38 @@ class BulkCommitTest {
         verifyRows();
     }
 
+    @DetectsRemoval(SafetyRule.TOMBSTONE_HOLD_OUTLASTS_BEGIN_RECORD)
+    void skipsInsertedKeyThatFeedDeletedBeforeBeginRecord() {
+        Bulk refused = new Bulk(script.owner)
+                .takeSnapshot(BlindWriteRule.SKIP_UPSERTED_KEYS)
+                .stageUpserts(2, 1, 2);
+        refused.header.getReadSetBuilder().setStatementId(1).setPriorityMillis(60_000);
+        commitFeed(createTombstone(1));
+        assertConflict(refused::sortRows);
+        refused.commit.close();
+        Bulk bulk = new Bulk(script.owner)
+                .takeSnapshot(BlindWriteRule.SKIP_UPSERTED_KEYS)
+                .stageUpserts(2, 1, 2);
+        bulk.header.getReadSetBuilder().setStatementId(1);
+        commitFeed(createTombstone(2));
+        script.requestCompaction(false);
+
+        // The owner filters the staged rows only after the statement's priority has ended and a merge has run.
+        script.owner.backgroundDelay = () -> Duration.ofSeconds(30);
+        CompletableFuture<CommitRequest> record = bulk.logBeginRecord();
+        script.owner.backgroundDelay = () -> Duration.ZERO;
+        CommitRequest.Builder release = CommitRequest.newBuilder();
+        release.getRecordBuilder().setTenantName("tenant");
+        release.getReadSetBuilder().setStatementId(1);
+        simulator.waitForResult(script.owner.host.commitRecord(0, release.build(), _ -> {}));
+        simulator.advanceTime(Duration.ofSeconds(10));
+        script.compactFully();
+        expectUpserts(2, 1);
+        bulk.logCommitRecord(runJobsUntilDone(record));
+
+        assertThat(readRows()).isEqualTo(script.expectedRows);
+    }
+
     @Test
     void refusesBeginRecordAfterBlindWrite() {
         commitFeed(script.createUpserts(1, 1));

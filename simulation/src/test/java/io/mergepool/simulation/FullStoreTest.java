@@ -201,7 +201,6 @@ class FullStoreTest {
     }
 
     @Test
-    @ExpectedFailure("The flush of the truncation waits for the refused upload of truncated rows")
     void deletesTruncatedFilesAlthoughAFlushIsRefused() {
         script.upsertRows(1, 1);
         script.compactFully();

@@ -35,6 +35,8 @@ class StatementConflictTest {
     private static final BacklogBound BOUND = new BacklogBound(1_000_000, 2 << 20, 10_000);
     private static final Duration LONG_EVALUATION = Duration.ofSeconds(1);
 
+    private static final Duration LONG_PRIORITY = Duration.ofMinutes(1);
+
     private ScriptedCluster script = new ScriptedCluster(BOUND, TABLE);
     private int evaluationCount;
 
@@ -50,6 +52,13 @@ class StatementConflictTest {
         Evaluation removeReads() {
             request = request.toBuilder()
                     .setReadSet(request.getReadSet().toBuilder().clearTables())
+                    .build();
+            return this;
+        }
+
+        Evaluation extendPriority() {
+            request = request.toBuilder()
+                    .setReadSet(request.getReadSet().toBuilder().setPriorityMillis(LONG_PRIORITY.toMillis()))
                     .build();
             return this;
         }
@@ -279,13 +288,86 @@ class StatementConflictTest {
     }
 
     @Test
-    void longInsertCommitsBesideAFeedThatDeletesItsKey() {
+    void longInsertCommitsWithoutDelayingAFeedThatDeletesItsKey() {
         RowBatch tombstone = TABLE.createBatch(List.of(Map.entry(1L, Optional.empty())));
-        repeatRequest(() -> script.commitRows(tombstone), new ArrayList<>());
+        List<Duration> feedLatencies = new ArrayList<>();
+        repeatRequest(() -> script.commitRows(tombstone), feedLatencies);
 
         script.simulator.waitForResult(createInsert(List.of(SHARD), SHARD, 1, 2).executeStatement(LONG_EVALUATION));
+        script.simulator.advanceTime(LONG_EVALUATION);
 
-        assertThat(readValues()).containsEntry(2L, 100L);
+        assertThat(readValues()).isEqualTo(Map.of(2L, 100L));
+        assertThat(feedLatencies).isNotEmpty().allMatch(latency -> latency.compareTo(LONG_EVALUATION.dividedBy(2)) < 0);
+        assertThat(script.simulator.getEventCounts()).containsEntry("statement conflict", 2L);
+    }
+
+    /** Returns the third evaluation of an INSERT of the ids 1 to 3, whose priority lasts for a minute. Id 3 is deleted before it. */
+    private Evaluation evaluateInsertWithHold() {
+        Evaluation second = evaluateAsOfSnapshot(createInsert(List.of(SHARD), SHARD, 1, 2, 3))
+                .extendPriority();
+        script.deleteRows(3);
+        second.assertConflict();
+        return new Evaluation(second.statement);
+    }
+
+    @DetectsRemoval(SafetyRule.MERGE_KEEPS_HELD_TOMBSTONES)
+    void skipsInsertedKeyThatWasDeletedBeforeAMerge() {
+        Evaluation insert = evaluateInsertWithHold();
+        script.deleteRows(2);
+        script.compactFully();
+        failFlushes();
+        insert.commitRecord();
+
+        Map<Long, Long> expectedValues = Map.of(1L, 100L, 3L, 100L);
+        assertThat(readValues()).isEqualTo(expectedValues);
+        script.restartOwner();
+        assertThat(readValues()).isEqualTo(expectedValues);
+    }
+
+    @DetectsRemoval(SafetyRule.TOMBSTONE_HOLD_PRECEDES_SNAPSHOT)
+    void refusesCopyOfRecordWhoseRefusalBeganTheHold() {
+        Evaluation second = evaluateAsOfSnapshot(createInsert(List.of(SHARD), SHARD, 1, 2));
+        script.deleteRows(2);
+        second.assertConflict();
+        second.assertConflict();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"commit", "expiry", "failover"})
+    void mergesRemoveTombstonesOnceTheHoldHasEnded(String cause) {
+        Evaluation insert = evaluateInsertWithHold();
+        script.deleteRows(2);
+        script.simulator.advanceTime(Duration.ofSeconds(20));
+        assertThat(script.getManifest().getTombstoneHoldSequence()).isPositive();
+
+        switch (cause) {
+            case "commit" -> insert.commitRecord();
+            case "expiry" -> script.simulator.advanceTime(LONG_PRIORITY);
+            default -> script.restartOwner();
+        }
+        script.simulator.advanceTime(Duration.ofSeconds(10));
+        script.compactFully();
+
+        assertThat(script.getManifest().getFilesList()).allMatch(file -> file.getTombstoneCount() == 0);
+        if (cause.equals("expiry")) {
+            insert.assertConflict();
+        }
+    }
+
+    @Test
+    void queuedStatementWaitsLongerThanTheTimeoutOfTheLog() {
+        script.upsertRows(0, 1);
+        Evaluation first = new Evaluation(createIncrement()).extendPriority();
+        script.upsertRows(1, 1);
+        first.assertConflict();
+        Evaluation second = new Evaluation(first.statement);
+
+        CompletableFuture<?> queued = createIncrement().executeStatement(Duration.ZERO);
+        script.simulator.advanceTime(LONG_PRIORITY.minusSeconds(5));
+        second.commitRecord();
+
+        script.simulator.waitForResult(queued);
+        assertThat(readValues()).isEqualTo(Map.of(1L, 21L));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.mergepool.shard.compaction;
 
+import com.google.common.primitives.Longs;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.SequenceExpiry;
@@ -19,7 +20,10 @@ public final class TombstoneRetention {
 
     /** Returns the lowest sequence of a tombstone that must be kept even if it hides no row. */
     static long getRetainedSequence(Manifest manifest) {
-        return Math.min(
+        return Longs.min(
+                manifest.getTombstoneHoldSequence() > 0 && SafetyRule.MERGE_KEEPS_HELD_TOMBSTONES.isEnforced()
+                        ? manifest.getTombstoneHoldSequence()
+                        : Long.MAX_VALUE,
                 manifest.getSchema().hasVersioning() ? manifest.getExpiredSequence() + 1 : Long.MAX_VALUE,
                 SafetyRule.RESERVATION_RETAINS_LATER_TOMBSTONES.isEnforced()
                         ? BulkManifests.getFirstReservedSequence(manifest)

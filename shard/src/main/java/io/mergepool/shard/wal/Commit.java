@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param encodedBatches leaves out the batches that changed nothing
  * @param expiredSequence the highest {@code expired_sequence} in the log so far
+ * @param tombstoneHoldSequence the value of the manifest's {@code tombstone_hold_sequence} after these batches
  */
 public record Commit(
         LogPosition position,
@@ -17,4 +18,5 @@ public record Commit(
         long expandedBytes,
         List<ProducerState> producers,
         long expiredSequence,
+        long tombstoneHoldSequence,
         TableEdits edits) {}

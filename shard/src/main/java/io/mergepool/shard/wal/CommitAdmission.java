@@ -17,6 +17,7 @@ import io.mergepool.protocol.LogFetch;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.ProducerState;
+import io.mergepool.protocol.ReadSet;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.ledger.CommitRecords;
@@ -55,6 +56,7 @@ final class CommitAdmission {
     private final OpenBulkCommits bulkCommits;
     private final ConflictDetector conflicts;
     private final StatementPriorities priorities;
+    private final TombstoneHolds tombstoneHolds;
     private final RecordChains chains = new RecordChains();
     private long lastDemandId;
     private boolean isWaitingForStore;
@@ -80,6 +82,7 @@ final class CommitAdmission {
                 term.host.configuration.backlogBound().maxBytes() / 16, MIN_CONFLICT_BYTES, MAX_CONFLICT_BYTES);
         this.conflicts = new ConflictDetector(pipeline.getOpenSlot(), conflictBytes);
         this.priorities = new StatementPriorities(term, conflictBytes);
+        this.tombstoneHolds = new TombstoneHolds(shards, pipeline, priorities, bulkCommits);
         this.lastDemandId = term.number << DEMAND_NUMBER_BITS;
     }
 
@@ -264,7 +267,7 @@ final class CommitAdmission {
             refuseCommit(commit, createRepeatError("its snapshot is of a later term"));
             return false;
         }
-        if (conflicts.hasConflict(commit, keys, pipeline.getOpenSlot())) {
+        if (conflicts.hasConflict(commit, keys, pipeline.getOpenSlot(), tombstoneHolds.coversSnapshot(commit))) {
             refuseConflict(commit, keys);
             return false;
         }
@@ -303,6 +306,9 @@ final class CommitAdmission {
         priorities.addPriority(commit, keys);
         priorities.delayBlindWrites(commit, lastDemandId + 1);
         priorities.suspendExpiry(commit);
+        if (commit.readSet.getBlindWriteRule() == ReadSet.BlindWriteRule.SKIP_UPSERTED_KEYS) {
+            tombstoneHolds.addHolds(commit);
+        }
         CommitRefusal refusal = CommitMessages.createRefusal(new MergepoolException(
                 ErrorCode.RETRY_LATER,
                 ErrorReason.CONFLICT,
@@ -321,10 +327,17 @@ final class CommitAdmission {
 
     /** Blind writes go first, so that the next statement's evaluation reads them. */
     private void retryDelayedCommits() {
+        releaseTombstoneHolds();
         waitingCommits.listCommits().stream()
                 .filter(commit -> commit.isDelayedByStatement)
                 .sorted(Comparator.comparing(commit -> commit.statementKeys != null))
                 .forEachOrdered(this::tryCommit);
+    }
+
+    private void releaseTombstoneHolds() {
+        if (term.findRefusal().isEmpty()) {
+            tombstoneHolds.releaseUnusedHolds();
+        }
     }
 
     /** Call it when the open slot gets a change of the table's rows that is not a record's batch. */
@@ -414,7 +427,9 @@ final class CommitAdmission {
         if (SafetyRule.REFUSED_RECORD_IS_NEVER_LOGGED.isEnforced()) {
             waitingCommits.removeCommit(commit);
         }
-        answerCommit(commit, LogResponse.newBuilder().setRefusal(refusal));
+        boolean isQueued = commit.isDelayedByStatement && commit.statementKeys != null;
+        answerCommit(
+                commit, LogResponse.newBuilder().setRefusal(refusal.toBuilder().setIsQueued(isQueued)));
     }
 
     private void answerCommit(PendingCommit commit, LogResponse.Builder response) {
@@ -502,6 +517,7 @@ final class CommitAdmission {
     void handleTick() {
         credits.handleTick();
         priorities.removeExpiredPriorities();
+        releaseTombstoneHolds();
         for (PendingCommit commit : waitingCommits.listCommits()) {
             Optional<ShardId> shard = findShardWithoutOwner(commit);
             if (shard.isPresent() && term.hasElapsed(commit.arrivalNanos, MAX_WAIT_WITHOUT_OWNER)) {

@@ -46,8 +46,11 @@ public final class CommitSender {
     private final LeaderConnection connection;
     private final LogRequest request;
     private final RetryCheck retryCheck;
-    private final long startNanos;
+
     private final CompletableFuture<LogResponse> result = new CompletableFuture<>();
+    /** The time of the first call, or of the last answer that the record is queued behind a statement. */
+    private long startNanos;
+
     private int retryIndex;
     private boolean hasUnknownOutcome;
 
@@ -94,6 +97,9 @@ public final class CommitSender {
     private void handleRefusal(CommitRefusal refusal) {
         MergepoolException error = CommitMessages.createError(refusal);
         if (error.getCode() == ErrorCode.NOT_OWNER) {
+            if (refusal.getIsQueued()) {
+                startNanos = context.loop.getNanoTime();
+            }
             scheduleRetry(error, Optional.of(refusal.getUnavailableShard()).filter(_ -> refusal.hasUnavailableShard()));
         } else if ((error.getReason() == ErrorReason.CONFLICT || error.getReason() == ErrorReason.STALE_CATALOG)
                 && request.getCommit().getRecord().hasRequest()

@@ -47,9 +47,15 @@ final class ConflictDetector {
         statementWrites.addAccess(slot, TableKeys.selectTable(tableId), 0);
     }
 
-    /** Once the open slot is committed, a true result holds for every copy of the record, also in later terms. */
-    boolean hasConflict(PendingCommit commit, StatementKeys keys, long openSlot) {
+    /**
+     * Once the open slot is committed, a true result holds for every copy of the record, also in later terms.
+     *
+     * @param areTombstonesHeld see {@link TombstoneHolds#coversSnapshot}. Once it is false for a record, it stays false
+     */
+    boolean hasConflict(PendingCommit commit, StatementKeys keys, long openSlot, boolean areTombstonesHeld) {
         BlindWriteRule rule = commit.readSet.getBlindWriteRule();
+        boolean skipsDeletedKeys = rule == BlindWriteRule.SKIP_READ_KEYS
+                || (rule == BlindWriteRule.SKIP_UPSERTED_KEYS && areTombstonesHeld);
         boolean hasConflict =
                 (commit.readSet.getPosition() < firstSlot && SafetyRule.SNAPSHOT_BEFORE_TERM_CONFLICTS.isEnforced())
                         || (hasAccess(statementWrites, keys.reads(), commit)
@@ -58,13 +64,14 @@ final class ConflictDetector {
                                 && SafetyRule.STATEMENT_WRITE_CONFLICTS_WITH_WRITE.isEnforced())
                         || (hasAccess(statementReads, keys.writes(), commit)
                                 && SafetyRule.STATEMENT_READ_CONFLICTS_WITH_WRITE.isEnforced())
-                        || (rule != BlindWriteRule.SKIP_READ_KEYS
+                        || (!skipsDeletedKeys
                                 && hasAccess(blindDeletes, keys.writes(), commit)
                                 && SafetyRule.BLIND_DELETE_CONFLICTS_WITH_WRITE.isEnforced())
                         || (rule == BlindWriteRule.REFUSE
                                 && hasAccess(blindUpserts, keys.writes(), commit)
                                 && SafetyRule.BLIND_UPSERT_CONFLICTS_WITH_WRITE.isEnforced());
-        if (!hasConflict) {
+        // The hold may end while the record waits.
+        if (!hasConflict && !areTombstonesHeld) {
             commit.firstUncheckedSlot = openSlot;
         }
         return hasConflict;

@@ -44,6 +44,10 @@ final class OpenBulkCommits {
                         CommitOutcome.newBuilder().setBeginSlot(begin.slot).build());
     }
 
+    boolean hasBegin(ShardId shard) {
+        return beginsByShard.containsKey(shard);
+    }
+
     private Optional<Begin> findBegin(PendingCommit.Batch batch) {
         return Optional.ofNullable(beginsByShard.get(batch.shardId));
     }

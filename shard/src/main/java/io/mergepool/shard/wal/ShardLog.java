@@ -115,6 +115,12 @@ public final class ShardLog {
         return entry.getKind() == LogEntry.Kind.EXTEND_SCHEMA || entry.getKind() == LogEntry.Kind.DROP_PARTITIONS;
     }
 
+    /** Returns whether {@code entry} begins or ends a hold of {@link TombstoneHolds}. */
+    public static boolean isTombstoneHold(LogEntry entry) {
+        return entry.getKind() == LogEntry.Kind.RETAIN_TOMBSTONES
+                || entry.getKind() == LogEntry.Kind.RELEASE_TOMBSTONES;
+    }
+
     ShardId getId() {
         return id;
     }

@@ -63,14 +63,11 @@ final class StatementPriorities {
     }
 
     private static boolean delaysBlindWrite(Priority priority, PendingCommit commit) {
-        boolean skipsUpserts = priority.readSet.getBlindWriteRule() != ReadSet.BlindWriteRule.REFUSE;
+
         return commit.demandId >= priority.firstDelayedDemandId
                 && Iterables.any(
                         commit.request.getCommit().getWritesList(),
-                        write -> priority.keys.writesKeys(
-                                skipsUpserts
-                                        ? TableKeys.selectDeletedKeys(write)
-                                        : TableKeys.selectWrittenKeys(write)));
+                        write -> priority.keys.writesKeys(TableKeys.selectWrittenKeys(write)));
     }
 
     /** Appends the statement to the queue, or renews its priority at the same index. Does nothing beyond {@code maxBytes}. */
@@ -116,6 +113,10 @@ final class StatementPriorities {
         if (priority != null && priority.readSet.getDelaysBlindWrites()) {
             priority.firstDelayedDemandId = firstDemandId;
         }
+    }
+
+    boolean hasPriority(String tenantName, long statementId) {
+        return priorities.contains(tenantName, statementId);
     }
 
     private @Nullable Priority findPriority(PendingCommit commit) {

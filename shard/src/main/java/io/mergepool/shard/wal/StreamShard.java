@@ -35,6 +35,9 @@ final class StreamShard {
     /** The slot of the first table edit after the last entry of an owner. The shard may have yet to join this stream. */
     private OptionalLong firstEditSlot;
 
+    /** See {@link TombstoneHolds}. */
+    OptionalLong tombstoneHoldSlot;
+
     // Not stored.
     final SectionBuffer sections = new SectionBuffer();
     LogVolume volumeLimit = LogVolume.getDefaultInstance();
@@ -75,6 +78,8 @@ final class StreamShard {
         rowCount = state.getVolume().getRowCount();
         expandedBytes = state.getVolume().getExpandedBytes();
         firstEditSlot = state.hasFirstEditSlot() ? OptionalLong.of(state.getFirstEditSlot()) : OptionalLong.empty();
+        tombstoneHoldSlot =
+                state.hasTombstoneHoldSlot() ? OptionalLong.of(state.getTombstoneHoldSlot()) : OptionalLong.empty();
         restoreCredit(state.getCredit());
     }
 
@@ -105,6 +110,10 @@ final class StreamShard {
             firstEditSlot = OptionalLong.empty();
         } else if (ShardLog.isTableEdit(entry) && firstEditSlot.isEmpty()) {
             firstEditSlot = OptionalLong.of(slot);
+        }
+        if (ShardLog.isTombstoneHold(entry)) {
+            tombstoneHoldSlot =
+                    entry.getKind() == LogEntry.Kind.RETAIN_TOMBSTONES ? OptionalLong.of(slot) : OptionalLong.empty();
         }
         if (ShardLog.isControlEntry(entry)) {
             isOpen = entry.getKind() == LogEntry.Kind.OPEN;
@@ -228,6 +237,7 @@ final class StreamShard {
     StreamShardState toMessage() {
         StreamShardState.Builder state = StreamShardState.newBuilder();
         firstEditSlot.ifPresent(state::setFirstEditSlot);
+        tombstoneHoldSlot.ifPresent(state::setTombstoneHoldSlot);
         return state.setShard(id)
                 .setGeneration(generation)
                 .setAttachment(attachment)

@@ -58,6 +58,8 @@ final class RowPublisher {
     private volatile long firstUnappliedSlot = Long.MAX_VALUE;
     /** Serial executor only. The tombstones up to this sequence reject no row. */
     private long expiredSequence;
+    /** Serial executor only. See {@code Manifest.tombstone_hold_sequence}. */
+    private long tombstoneHoldSequence;
     /** Serial executor only. Once set, committed rows still reach the flusher but are no longer published. */
     private @Nullable RuntimeException tableError;
 
@@ -66,6 +68,7 @@ final class RowPublisher {
         this.shard = shard;
         this.committedSequence = shard.getManifest().getFlushedSequence();
         this.expiredSequence = shard.getManifest().getExpiredSequence();
+        this.tombstoneHoldSequence = shard.getManifest().getTombstoneHoldSequence();
         this.schema = TableSchema.fromMessage(shard.getManifest().getSchema());
         this.filter = new LateRowFilter(context, shard.getManifest());
     }
@@ -142,7 +145,16 @@ final class RowPublisher {
             context.metrics.acknowledgedRows.increment((double) loggedRowCount);
         }
         return new Publication(
-                new Commit(position, firstSequence, blocks, rowCount, expandedBytes, requests, expiredSequence, edits),
+                new Commit(
+                        position,
+                        firstSequence,
+                        blocks,
+                        rowCount,
+                        expandedBytes,
+                        requests,
+                        expiredSequence,
+                        tombstoneHoldSequence,
+                        edits),
                 lastSequences.build());
     }
 
@@ -175,6 +187,11 @@ final class RowPublisher {
                 applyBatches(batches, null, blocks, acceptedCounts);
                 batches.clear();
                 applyTableEdit(entry, position.firstSlot(), edits);
+            }
+            if (ShardLog.isTombstoneHold(entry)) {
+                applyBatches(batches, null, blocks, acceptedCounts);
+                batches.clear();
+                tombstoneHoldSequence = entry.getKind() == LogEntry.Kind.RETAIN_TOMBSTONES ? committedSequence + 1 : 0;
             }
             if (entry.getExpiredSequence() > expiredSequence || entry.hasSnapshot()) {
                 applyBatches(batches, null, blocks, acceptedCounts);

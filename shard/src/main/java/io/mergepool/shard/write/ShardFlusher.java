@@ -53,6 +53,7 @@ public final class ShardFlusher {
     private long waitingRowCount;
     private long waitingBytes;
     private int waitingEditCount;
+    private int waitingTruncationCount;
     private double waitingFraction;
 
     /** The size of the batches in waitingCommits and flushingCommits. */
@@ -100,6 +101,7 @@ public final class ShardFlusher {
         waitingRowCount += commit.rowCount();
         waitingBytes += commit.expandedBytes();
         waitingEditCount += commit.edits().getCount();
+        waitingTruncationCount += hasTruncation(commit) ? 1 : 0;
         encodedBytes += sumEncodedBytes(List.of(commit));
         updateWaitingFraction();
         if (isFlushDue()) {
@@ -183,13 +185,25 @@ public final class ShardFlusher {
 
     /** Does nothing while a flush is in progress. */
     public void startFlush() {
-        if (isCancelled || isFlushing() || waitingCommits.isEmpty()) {
-            return;
+        if (!isCancelled && !isFlushing() && !waitingCommits.isEmpty()) {
+            flushWaitingCommits();
         }
+    }
+
+    private static boolean hasTruncation(Commit commit) {
+        return commit.edits().findTruncatedSequence().isPresent();
+    }
+
+    /** A flush with truncations ends at the last one, so that it needs no file and frees space in a full store. */
+    private void flushWaitingCommits() {
+        boolean endsAtTruncation = waitingTruncationCount > 0;
         flushStartNanos = context.loop.getNanoTime();
         long flushBytes = 0;
-        while (flushBytes < TARGET_DELTA_BYTES && !waitingCommits.isEmpty()) {
+        while (endsAtTruncation
+                ? waitingTruncationCount > 0
+                : flushBytes < TARGET_DELTA_BYTES && !waitingCommits.isEmpty()) {
             Commit commit = waitingCommits.removeFirst();
+            waitingTruncationCount -= hasTruncation(commit) ? 1 : 0;
             flushingCommits.add(commit);
             waitingRowCount -= commit.rowCount();
             waitingBytes -= commit.expandedBytes();
@@ -267,11 +281,19 @@ public final class ShardFlusher {
                         flushingName,
                         removeReplacedFiles(shard.getManifest()),
                         () -> blocks,
-                        () -> !isCancelled),
-                file -> {
-                    context.metrics.flushedFiles.increment();
-                    context.handleResult(ledger, state -> recordFlush(file, state));
-                });
+                        () -> !isCancelled && waitingTruncationCount == 0),
+                file -> context.handleResult(ledger, state -> {
+                    if (waitingTruncationCount > 0 && !isCancelled) {
+                        // The file has only truncated rows, and may not have been stored.
+                        shard.getCollector().addCandidates(List.of(flushingName));
+                        flushingName = "";
+                        replacedFiles = List.of();
+                        flushWaitingCommits();
+                    } else {
+                        context.metrics.flushedFiles.increment();
+                        recordFlush(file, state);
+                    }
+                }));
     }
 
     /** Returns {@code manifest} without replacedFiles, and with the flushed_sequence that the running flush's file follows. */
@@ -325,10 +347,14 @@ public final class ShardFlusher {
         if (isCancelled) {
             return;
         }
-        UnaryOperator<Manifest> addFile = manifest -> edits.applyEdits(
-                file == null
-                        ? removeReplacedFiles(manifest)
-                        : StoredManifest.addDeltaFile(removeReplacedFiles(manifest), file));
+        UnaryOperator<Manifest> addFile = manifest -> edits
+                .applyEdits(
+                        file == null
+                                ? removeReplacedFiles(manifest)
+                                : StoredManifest.addDeltaFile(removeReplacedFiles(manifest), file))
+                .toBuilder()
+                .setTombstoneHoldSequence(flushingCommits.getLast().tombstoneHoldSequence())
+                .build();
         shard.getManifestWriter()
                 .editManifest(
                         manifest -> StoredManifest.setNextSlot(

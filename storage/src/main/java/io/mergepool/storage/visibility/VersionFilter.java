@@ -177,8 +177,9 @@ public final class VersionFilter {
 
     private boolean isOverwritten(int rowIndex, StatementSnapshot snapshot) {
         int firstRow = index.getFirstRow(rowIndex);
-        // A merge may have removed such a tombstone, so it must have the same result as no row.
-        if (!hasVersion[firstRow] || (columnIndex == NO_VERSION_COLUMN && tombstones[firstRow])) {
+        // A merge may have removed such a tombstone. If the key may be new, the leader has made sure that none has.
+        boolean isDeleted = !hasVersion[firstRow] || (columnIndex == NO_VERSION_COLUMN && tombstones[firstRow]);
+        if (isDeleted && (snapshot.getHasAllKeys() || !hasVersion[firstRow])) {
             return snapshot.getHasAllKeys() && SafetyRule.ROW_AS_OF_SNAPSHOT_SKIPS_DELETED_KEY.isEnforced();
         }
         boolean isTie = columnIndex == NO_VERSION_COLUMN
