@@ -1,5 +1,6 @@
 package io.mergepool.simulation;
 
+import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.CatalogTenant;
@@ -52,8 +53,7 @@ final class BlindWriter {
         Map<Long, TableWrite.Builder> writesByTableId = new LinkedHashMap<>();
         rowsByShard.forEach((shard, rows) -> writesByTableId
                 .computeIfAbsent(shard.getTableId(), TableWrite.newBuilder()::setTableId)
-                .addAllBatches(
-                        CommitMessages.createBatches(cluster.table.schema(), Map.of(shard.getShardIndex(), rows))));
+                .addBatches(cluster.table.createShardBatch(shard.getShardIndex(), BatchCodec.decode(rows))));
         return writesByTableId.values().stream().map(TableWrite.Builder::build).toList();
     }
 

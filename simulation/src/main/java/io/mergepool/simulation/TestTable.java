@@ -1,5 +1,7 @@
 package io.mergepool.simulation;
 
+import io.mergepool.format.key.KeyCodec;
+import io.mergepool.protocol.ShardBatch;
 import static java.util.Objects.requireNonNull;
 
 import io.mergepool.format.Column;
@@ -88,10 +90,15 @@ record TestTable(TableSchema schema) {
         return day.isEmpty() || id / IDS_PER_DAY == day.getAsLong();
     }
 
+    /** Returns all of {@code rows} as the batch of one shard. */
+    ShardBatch createShardBatch(int shardIndex, RowBatch rows) {
+        return CommitMessages.createBatches(rows, new KeyCodec(schema), 1).getFirst().toBuilder()
+                .setShardIndex(shardIndex)
+                .build();
+    }
+
     long computeKeyHash(long id) {
-        byte[] row = BatchCodec.encode(createBatch(List.of(Map.entry(id, Optional.empty()))));
-        return CommitMessages.createBatches(schema, Map.of(0, row))
-                .getFirst()
+        return createShardBatch(0, createBatch(List.of(Map.entry(id, Optional.empty()))))
                 .getKeyHashes()
                 .asReadOnlyByteBuffer()
                 .order(ByteOrder.LITTLE_ENDIAN)

@@ -157,7 +157,7 @@ public final class ShardTable implements AutoCloseable {
         synchronized (pins) {
             checkOpen();
         }
-        return new PreparedBatch(rows, keyCodec.encodeKeys(rows), state.memoryRows());
+        return new PreparedBatch(rows, keyCodec.encodeKeys(rows));
     }
 
     /** Makes a batch visible atomically. Each batch is published once, in sequence order. */

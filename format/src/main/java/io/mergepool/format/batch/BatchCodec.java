@@ -47,8 +47,12 @@ public final class BatchCodec {
 
     /** Encodes the rows of each shard that has any, in their original order. The result is keyed by shard index. */
     public static SortedMap<Integer, byte[]> encodeByShard(RowBatch batch, KeyCodec keyCodec, int shardCount) {
+        return encodeByShard(batch, keyCodec.computeShardIndexes(batch, shardCount), shardCount);
+    }
+
+    /** @param shardIndexes the shard of each row */
+    public static SortedMap<Integer, byte[]> encodeByShard(RowBatch batch, int[] shardIndexes, int shardCount) {
         int rowCount = checkRowCount(batch);
-        int[] shardIndexes = keyCodec.computeShardIndexes(batch, shardCount);
         int[] positions = new int[shardCount];
         int maxRowCount = 0;
         for (int shardIndex : shardIndexes) {

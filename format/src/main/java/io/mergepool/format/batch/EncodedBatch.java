@@ -120,7 +120,7 @@ public final class EncodedBatch {
         return columns.size();
     }
 
-    int countTombstones() {
+    public int countTombstones() {
         return tombstonesOffset == ABSENT
                 ? 0
                 : Presence.fromPresentBits(data, tombstonesOffset).countValues(0, rowCount);
@@ -205,7 +205,7 @@ public final class EncodedBatch {
         return decodeAll(List.of(this));
     }
 
-    /** Decodes one or more batches with the same columns into one. Only a single batch keeps its dictionaries. */
+    /** Decodes one or more batches with the same columns into one. A dictionary of the result may repeat an entry. */
     public static RowBatch decodeAll(List<EncodedBatch> batches) {
         List<EncodedColumn> firstColumns = batches.getFirst().columns;
         int rowCount = 0;
@@ -251,63 +251,75 @@ public final class EncodedBatch {
         if (!isBytes) {
             return new LongVector(values, nulls);
         }
-        EncodedBatch first = batches.getFirst();
-        if (batches.size() > 1 || !first.hasDictionary(columnIndex)) {
-            return decodeStrings(batches, columnIndex, values, nulls);
-        }
-        BytesVector entries = first.decodeEntries(first.getStrings(columnIndex));
-        int[] codes = new int[values.length];
-        for (int rowIndex = 0; rowIndex < codes.length; rowIndex++) {
-            codes[rowIndex] = checkCode(values[rowIndex], entries);
-        }
-        return new BytesVector(entries.data(), entries.offsets(), codes, nulls);
+        return batches.stream().anyMatch(batch -> batch.hasDictionary(columnIndex))
+                ? decodeCodedStrings(batches, columnIndex, values, nulls)
+                : decodePlainStrings(batches, columnIndex, values, nulls);
     }
 
-    /** @param values each row's code or length, as its batch has it */
-    private static BytesVector decodeStrings(
-            List<EncodedBatch> batches, int columnIndex, long[] values, boolean @Nullable [] nulls) {
-        int[] offsets = new int[values.length + 1];
-        BytesVector[] dictionaries = new BytesVector[batches.size()];
-        for (int batchIndex = 0, firstRow = 0; batchIndex < dictionaries.length; batchIndex++) {
-            EncodedBatch batch = batches.get(batchIndex);
-            if (batch.hasDictionary(columnIndex)) {
-                BytesVector entries = batch.decodeEntries(batch.getStrings(columnIndex));
-                dictionaries[batchIndex] = entries;
-                for (int row = firstRow; row < firstRow + batch.rowCount; row++) {
-                    int code = checkCode(values[row], entries);
-                    int length =
-                            nulls != null && nulls[row] ? 0 : entries.offsets()[code + 1] - entries.offsets()[code];
-                    offsets[row + 1] = Math.addExact(offsets[row], length);
-                }
-            } else {
-                computeOffsets(batch.getStrings(columnIndex), values, firstRow, batch.rowCount, offsets);
-            }
-            firstRow += batch.rowCount;
-        }
-        byte[] bytes = new byte[offsets[values.length]];
-        for (int batchIndex = 0, firstRow = 0; batchIndex < dictionaries.length; batchIndex++) {
-            EncodedBatch batch = batches.get(batchIndex);
-            BytesVector entries = dictionaries[batchIndex];
-            if (entries == null) {
-                batch.copyBytes(batch.getStrings(columnIndex), bytes, offsets[firstRow]);
-            } else {
-                for (int row = firstRow; row < firstRow + batch.rowCount; row++) {
-                    int start = entries.offsets()[(int) values[row]];
-                    System.arraycopy(entries.data(), start, bytes, offsets[row], offsets[row + 1] - offsets[row]);
-                }
-            }
+    /** @param lengths the length of each row */
+    private static BytesVector decodePlainStrings(
+            List<EncodedBatch> batches, int columnIndex, long[] lengths, boolean @Nullable [] nulls) {
+        int[] offsets = new int[lengths.length + 1];
+        byte[] bytes = new byte[sumStringLengths(batches, columnIndex)];
+        int firstRow = 0;
+        for (EncodedBatch batch : batches) {
+            Strings strings = batch.getStrings(columnIndex);
+            computeOffsets(strings, lengths, firstRow, batch.rowCount, offsets);
+            batch.copyBytes(strings, bytes, offsets[firstRow]);
             firstRow += batch.rowCount;
         }
         return new BytesVector(bytes, offsets, null, nulls);
     }
 
-    private Strings getStrings(int columnIndex) {
-        return Objects.requireNonNull(columns.get(columnIndex).strings);
+    /**
+     * Concatenates the entries of all batches. One without a dictionary has an entry for each row that is not NULL.
+     *
+     * @param values each row's code, if its batch has a dictionary
+     */
+    private static BytesVector decodeCodedStrings(
+            List<EncodedBatch> batches, int columnIndex, long[] values, boolean @Nullable [] nulls) {
+        int entryCount = 0;
+        for (EncodedBatch batch : batches) {
+            entryCount += batch.getStrings(columnIndex).lengths.count;
+        }
+        long[] lengths = new long[entryCount];
+        int[] offsets = new int[entryCount + 1];
+        byte[] bytes = new byte[sumStringLengths(batches, columnIndex)];
+        int[] codes = new int[values.length];
+        int firstRow = 0;
+        int firstCode = 0;
+        for (EncodedBatch batch : batches) {
+            Strings strings = batch.getStrings(columnIndex);
+            batch.unpackValues(strings.lengths, lengths, firstCode);
+            computeOffsets(strings, lengths, firstCode, strings.lengths.count, offsets);
+            batch.copyBytes(strings, bytes, offsets[firstCode]);
+            int endRow = firstRow + batch.rowCount;
+            if (batch.hasDictionary(columnIndex)) {
+                for (int row = firstRow; row < endRow; row++) {
+                    checkFormat(values[row] >= 0 && values[row] < strings.lengths.count, "dictionary code", values[row]);
+                    codes[row] = firstCode + (int) values[row];
+                }
+            } else {
+                for (int row = firstRow, code = firstCode; row < endRow; row++) {
+                    codes[row] = nulls != null && nulls[row] ? 0 : code++;
+                }
+            }
+            firstRow = endRow;
+            firstCode += strings.lengths.count;
+        }
+        return new BytesVector(bytes, offsets, codes, nulls);
     }
 
-    private static int checkCode(long code, BytesVector entries) {
-        checkFormat(code >= 0 && code < entries.offsets().length - 1, "dictionary code", code);
-        return (int) code;
+    private static int sumStringLengths(List<EncodedBatch> batches, int columnIndex) {
+        int totalLength = 0;
+        for (EncodedBatch batch : batches) {
+            totalLength = Math.addExact(totalLength, batch.getStrings(columnIndex).totalLength);
+        }
+        return totalLength;
+    }
+
+    private Strings getStrings(int columnIndex) {
+        return Objects.requireNonNull(columns.get(columnIndex).strings);
     }
 
     /** Loads what {@link #readColumnInto} reads first into the CPU's cache. */

@@ -235,14 +235,24 @@ public final class KeyCodec {
 
     /** Returns the shard of each row. */
     public int[] computeShardIndexes(RowBatch batch, int shardCount) {
-        int[] shardIndexes = new int[batch.rowCount()];
-        if (shardCount > 1) {
-            BytesVector keys = distributionCodec.encodeKeys(batch);
-            int[] offsets = keys.offsets();
-            for (int rowIndex = 0; rowIndex < shardIndexes.length; rowIndex++) {
-                shardIndexes[rowIndex] =
-                        getShardIndex(keys.data(), offsets[rowIndex], offsets[rowIndex + 1], shardCount);
-            }
+        return shardCount == 1
+                ? new int[batch.rowCount()]
+                : hashToShards(distributionCodec.encodeKeys(batch), batch.rowCount(), shardCount);
+    }
+
+    /** Returns the shard of each row, given {@code keys} from {@link #encodeKeys}. */
+    public int[] computeShardIndexes(RowBatch batch, BytesVector keys, int shardCount) {
+        return shardCount > 1 && distributionCodec.keyTypes.size() == keyTypes.size()
+                ? hashToShards(keys, batch.rowCount(), shardCount)
+                : computeShardIndexes(batch, shardCount);
+    }
+
+    private static int[] hashToShards(BytesVector distributionKeys, int rowCount, int shardCount) {
+        int[] shardIndexes = new int[rowCount];
+        int[] offsets = distributionKeys.offsets();
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            shardIndexes[rowIndex] =
+                    getShardIndex(distributionKeys.data(), offsets[rowIndex], offsets[rowIndex + 1], shardCount);
         }
         return shardIndexes;
     }

@@ -1,5 +1,7 @@
 package io.mergepool.frontend.flight;
 
+import com.google.common.io.ByteStreams;
+import io.grpc.KnownLength;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import com.google.protobuf.ByteString;
@@ -101,6 +103,16 @@ public final class RequestParser {
         return fieldCount;
     }
 
+    /** The length of a compressed message is unknown. Without it, readAllBytes copies a message twice. */
+    private static byte[] readMessage(InputStream stream) throws IOException {
+        if (!(stream instanceof KnownLength)) {
+            return stream.readAllBytes();
+        }
+        byte[] message = new byte[stream.available()];
+        ByteStreams.readFully(stream, message);
+        return message;
+    }
+
     private record RequestMarshaller<Q>(MethodDescriptor.PrototypeMarshaller<Q> stock)
             implements MethodDescriptor.Marshaller<Q> {
         @Override
@@ -117,7 +129,7 @@ public final class RequestParser {
                 return stock.getMessageClass()
                         .cast(parseMessage(
                                 ((Message) prototype).getParserForType(),
-                                UnsafeByteOperations.unsafeWrap(stream.readAllBytes())));
+                                UnsafeByteOperations.unsafeWrap(readMessage(stream))));
             } catch (IOException error) {
                 CallMemory.refuseCall(createParseError(error));
             } catch (MergepoolException error) {

@@ -99,8 +99,7 @@ public final class BatchRouter {
                     .flatMap(other -> other.getBatchesList().stream())
                     .collect(Collectors.toMap(ShardBatch::getShardIndex, batch -> batch));
             KeyCodec keyCodec = catalog.getSnapshot().getActiveTable(table).keyCodec();
-            for (ShardBatch batch : CommitMessages.createBatches(
-                    table.schema(), BatchCodec.encodeByShard(tableRows.rows(), keyCodec, table.shardCount()))) {
+            for (ShardBatch batch : CommitMessages.createBatches(tableRows.rows(), keyCodec, table.shardCount())) {
                 ShardBatch batchHeader = headersByShardIndex.get(batch.getShardIndex());
                 write.addBatches(
                         batchHeader == null

@@ -1,5 +1,8 @@
 package io.mergepool.shard.wal;
 
+import io.mergepool.format.encoding.Bytes;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.BatchCodec;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -30,51 +33,64 @@ public final class CommitMessages {
 
     private CommitMessages() {}
 
-    /** Returns the batches of one table, with key hashes unless they are too large. */
-    public static List<ShardBatch> createBatches(TableSchema schema, Map<Integer, byte[]> rowsByShard) {
-        List<ShardBatch> batches = new ArrayList<>(rowsByShard.size());
-        rowsByShard.forEach((shardIndex, rows) -> batches.add(createBatch(shardIndex, rows)));
-        if (batches.stream().mapToLong(ShardBatch::getRowCount).sum() <= MAX_HASHED_ROW_COUNT
-                && batches.stream().mapToLong(batch -> batch.getRows().size()).sum()
-                        <= GrpcServers.MAX_MESSAGE_BYTES / 2) {
-            KeyCodec codec = new KeyCodec(schema);
-            batches.replaceAll(batch ->
-                    addKeyHashes(batch, requireNonNull(rowsByShard.get(batch.getShardIndex())), schema, codec));
+    /** Returns a batch for each shard that has any of {@code rows}, with key hashes unless the batches are too large. */
+    public static List<ShardBatch> createBatches(RowBatch rows, KeyCodec keyCodec, int shardCount) {
+        BytesVector keys = rows.rowCount() <= MAX_HASHED_ROW_COUNT ? keyCodec.encodeKeys(rows) : null;
+        int[] shardIndexes = keys == null
+                ? keyCodec.computeShardIndexes(rows, shardCount)
+                : keyCodec.computeShardIndexes(rows, keys, shardCount);
+        List<ShardBatch.Builder> batches = new ArrayList<>();
+        long sizeBytes = 0;
+        for (Map.Entry<Integer, byte[]> shardRows :
+                BatchCodec.encodeByShard(rows, shardIndexes, shardCount).entrySet()) {
+            batches.add(describeRows(shardRows.getKey(), shardRows.getValue()));
+            sizeBytes += shardRows.getValue().length;
         }
-        return batches;
+        if (keys != null && sizeBytes <= GrpcServers.MAX_MESSAGE_BYTES / 2) {
+            addKeyHashes(batches, rows, keys, shardIndexes, shardCount);
+        }
+        return List.copyOf(Lists.transform(batches, ShardBatch.Builder::build));
     }
 
-    private static ShardBatch addKeyHashes(ShardBatch batch, byte[] encodedRows, TableSchema schema, KeyCodec codec) {
-        EncodedBatch rows = new EncodedBatch(encodedRows, 0, encodedRows.length);
-        List<ColumnVector> keyColumns = List.copyOf(Lists.transform(schema.keyColumnIndexes(), rows::decodeVector));
-        BytesVector keys = codec.encodeKeyColumns(keyColumns, rows.getRowCount());
-        ByteBuffer output = ByteBuffer.allocate(Long.BYTES * rows.getRowCount()).order(ByteOrder.LITTLE_ENDIAN);
-        int tombstoneIndex = 0;
-        int upsertIndex = batch.getTombstoneCount();
-        for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
-            output.putLong(
-                    Long.BYTES * (rows.isTombstone(rowIndex) ? tombstoneIndex++ : upsertIndex++),
-                    Keys.computeFingerprint(keys.data(), keys.getStart(rowIndex), keys.getEnd(rowIndex)));
+    /** Gives each batch its part of one array, with the hashes of its tombstones before those of its upserts. */
+    private static void addKeyHashes(
+            List<ShardBatch.Builder> batches, RowBatch rows, BytesVector keys, int[] shardIndexes, int shardCount) {
+        // For each shard, the index of the next tombstone's hash and that of the next upsert's.
+        int[] nextIndexes = new int[2 * shardCount];
+        int startIndex = 0;
+        for (ShardBatch.Builder batch : batches) {
+            nextIndexes[2 * batch.getShardIndex()] = startIndex;
+            nextIndexes[2 * batch.getShardIndex() + 1] = startIndex + batch.getTombstoneCount();
+            startIndex += batch.getRowCount();
         }
-        return batch.toBuilder()
-                .setKeyHashes(UnsafeByteOperations.unsafeWrap(output.array()))
-                .build();
+        byte[] hashes = new byte[Long.BYTES * rows.rowCount()];
+        int[] offsets = keys.offsets();
+        for (int rowIndex = 0; rowIndex < shardIndexes.length; rowIndex++) {
+            Bytes.setLong(
+                    hashes,
+                    Long.BYTES * nextIndexes[2 * shardIndexes[rowIndex] + (rows.isTombstone(rowIndex) ? 0 : 1)]++,
+                    Keys.computeFingerprint(keys.data(), offsets[rowIndex], offsets[rowIndex + 1]));
+        }
+        int offset = 0;
+        for (ShardBatch.Builder batch : batches) {
+            batch.setKeyHashes(UnsafeByteOperations.unsafeWrap(hashes, offset, Long.BYTES * batch.getRowCount()));
+            offset += Long.BYTES * batch.getRowCount();
+        }
     }
 
     /** @param encodedRows valid rows of the shard's schema, from the batch codec. The result shares the array */
     public static ShardBatch createBatch(int shardIndex, byte[] encodedRows) {
+        return describeRows(shardIndex, encodedRows).build();
+    }
+
+    private static ShardBatch.Builder describeRows(int shardIndex, byte[] encodedRows) {
         EncodedBatch batch = new EncodedBatch(encodedRows, 0, encodedRows.length);
-        int tombstoneCount = 0;
-        for (int rowIndex = 0; rowIndex < batch.getRowCount(); rowIndex++) {
-            tombstoneCount += batch.isTombstone(rowIndex) ? 1 : 0;
-        }
         return ShardBatch.newBuilder()
                 .setShardIndex(shardIndex)
                 .setRowCount(batch.getRowCount())
-                .setTombstoneCount(tombstoneCount)
+                .setTombstoneCount(batch.countTombstones())
                 .setRows(UnsafeByteOperations.unsafeWrap(encodedRows))
-                .setExpandedBytes(batch.getExpandedBytes())
-                .build();
+                .setExpandedBytes(batch.getExpandedBytes());
     }
 
     public static CommitRefusal createRefusal(MergepoolException error) {

@@ -74,8 +74,22 @@ public final class KeyHashIndex {
         return rows.lastSequence + ((slot - rows.lastSequence) << -SEQUENCE_BITS >> -SEQUENCE_BITS);
     }
 
-    /** Reads the first slots of each hash in a loop without branches, in which the processor overlaps the misses. */
-    public void prefetchSlots(long[] hashes, int start, int end) {
+    /**
+     * Reads the slots of {@code hashes[start, end)} and the rows to which they probably refer, in loops in which the processor
+     * overlaps the cache misses.
+     */
+    public void prefetchEntries(Memtable rows, long[] hashes, int start, int end) {
+        prefetchSlots(hashes, start, end);
+        long[] sequences = new long[end - start];
+        int count = 0;
+        for (int index = start; index < end; index++) {
+            sequences[count] = findCandidate(rows, hashes[index]);
+            count += rows.sequences.containsSequence(sequences[count]) ? 1 : 0;
+        }
+        rows.prefetchRows(sequences, count);
+    }
+
+    private void prefetchSlots(long[] hashes, int start, int end) {
         long sum = 0;
         for (int index = start; index < end; index++) {
             long[] slots = tables.getPlain(getTableIndex(hashes[index]));
@@ -86,7 +100,7 @@ public final class KeyHashIndex {
     }
 
     /** Returns a sequence whose key probably has {@code hash}, or NO_LOCATION. It need not be among {@code rows}. */
-    public long findCandidate(Memtable rows, long hash) {
+    private long findCandidate(Memtable rows, long hash) {
         long[] slots = tables.get(getTableIndex(hash));
         long tag = getTag(hash);
         long newestSequence = Segment.NO_LOCATION;
@@ -127,11 +141,9 @@ public final class KeyHashIndex {
     /**
      * Maps {@code key[start, end)} to {@code sequence}, which is among the latest {@code rows}. Returns the key's
      * previous sequence among them, or NO_LOCATION.
-     *
-     * @param knownSequence a sequence that is known to have the key, which saves reading its row, or NO_LOCATION
      */
     public long putSequence(
-            Memtable rows, long sequence, long knownSequence, long hash, byte[] key, int start, int end) {
+            Memtable rows, long sequence, long hash, byte[] key, int start, int end) {
         int tableIndex = getTableIndex(hash);
         long[] slots = tables.getPlain(tableIndex);
         long tag = getTag(hash);
@@ -140,9 +152,7 @@ public final class KeyHashIndex {
         for (; slots[slotIndex] != 0; slotIndex = getNextSlotIndex(slots, slotIndex)) {
             if ((slots[slotIndex] & TAG_MASK) == tag) {
                 long previousSequence = getSequence(slots[slotIndex], rows);
-                if (rows.sequences.containsSequence(previousSequence)
-                        && (previousSequence == knownSequence
-                                || rows.compareKey(previousSequence, key, start, end) == 0)) {
+                if (rows.hasRowWithKey(previousSequence, key, start, end)) {
                     SLOT.setOpaque(slots, slotIndex, newSlot);
                     return previousSequence;
                 }

@@ -30,6 +30,8 @@ final class MemoryColumn {
     /** Up to this many rows, a value is compared with each entry: a hash table would be larger than the rows. */
     private static final int MAX_UNINDEXED_ROW_COUNT = 32;
 
+    private static final int MAX_TRANSLATED_ENTRIES_PER_ROW = 4;
+
     private static final int DICTIONARY_OBJECT_BYTES = 1024;
     private static final long[] NO_VALUES = {};
     private static final byte[] NO_DATA = {};
@@ -187,14 +189,30 @@ final class MemoryColumn {
             if (isDeduplicating && dictionary == null && rowCount > MAX_UNINDEXED_ROW_COUNT) {
                 indexEntries();
             }
-            BytesVector strings = (BytesVector) source;
-            for (int index = 0; index < count; index++) {
-                int sourceRow = sourceStart + index;
-                if (sourceNulls == null || !sourceNulls[sourceRow]) {
-                    codes[firstRow + index] =
-                            encodeValue(strings.data(), strings.getStart(sourceRow), strings.getEnd(sourceRow));
-                }
+            appendCodes((BytesVector) source, sourceStart, firstRow, count, codes);
+        }
+    }
+
+    /** Looks up each entry of a small dictionary once. */
+    private void appendCodes(BytesVector source, int sourceStart, int firstRow, int count, int[] target) {
+        int[] sourceCodes = source.offsets().length <= MAX_TRANSLATED_ENTRIES_PER_ROW * count ? source.codes() : null;
+        // By source code: the code in this column, or 0.
+        int[] translatedCodes = new int[sourceCodes == null ? 0 : source.offsets().length];
+        for (int index = 0; index < count; index++) {
+            int sourceRow = sourceStart + index;
+            if (source.isNull(sourceRow)) {
+                continue;
             }
+            int code = sourceCodes == null ? 0 : translatedCodes[sourceCodes[sourceRow]];
+            if (code == 0) {
+                code = encodeValue(source.data(), source.getStart(sourceRow), source.getEnd(sourceRow));
+                if (sourceCodes != null) {
+                    translatedCodes[sourceCodes[sourceRow]] = code;
+                }
+            } else {
+                maxRepeatedLength = Math.max(maxRepeatedLength, offsets[code + 1] - offsets[code]);
+            }
+            target[firstRow + index] = code;
         }
     }
 

@@ -98,7 +98,7 @@ public final class MemoryRun {
             }
             hasMoreBits = keyOffset < maxKeyLength;
         }
-        Arrays.sort(entries, range.start, range.end);
+        RadixSort.sortValues(entries, range.start, range.end, freeBitCount + OFFSET_BITS, words);
         for (int start = range.start, end; start < range.end && hasMoreBits; start = end) {
             long keyBits = entries[start] >>> OFFSET_BITS;
             for (end = start; end < range.end && entries[end] >>> OFFSET_BITS == keyBits; end++) {

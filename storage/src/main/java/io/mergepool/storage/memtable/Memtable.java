@@ -198,12 +198,16 @@ public final class Memtable {
                 chunk.keyData, chunk.getKeyStart(rowIndex), chunk.getKeyStart(rowIndex + 1), key, start, end);
     }
 
-    /** Reads the keys of the first {@code count} sequences in a loop in which the processor overlaps the misses. */
-    public void prefetchKeys(long[] rowSequences, int count) {
+    /** Reads the keys and the visibility of the first {@code count} sequences, so that the cache misses overlap. */
+    void prefetchRows(long[] rowSequences, int count) {
         long sum = 0;
         for (int index = 0; index < count; index++) {
             MemoryChunk chunk = getChunk(rowSequences[index]);
-            sum += chunk.keyData[chunk.getKeyStart(MemoryChunk.getRowIndex(rowSequences[index]))];
+            int rowIndex = MemoryChunk.getRowIndex(rowSequences[index]);
+            byte[] keyData = chunk.keyData;
+            sum += keyData[chunk.getKeyStart(rowIndex)]
+                    + keyData[chunk.getKeyStart(rowIndex + 1) - 1]
+                    + chunk.visibleBits[rowIndex >>> 6];
         }
         Keys.keepLoads(sum);
     }

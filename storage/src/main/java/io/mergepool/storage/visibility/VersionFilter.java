@@ -219,7 +219,7 @@ public final class VersionFilter {
     }
 
     private void searchMemtable(Memtable memtable, int startRow, int endRow) {
-        memtable.hashIndex.prefetchSlots(index.hashes, startRow, endRow);
+        memtable.hashIndex.prefetchEntries(memtable, index.hashes, startRow, endRow);
         BytesVector keys = index.keys;
         for (int rowIndex = startRow; rowIndex < endRow; rowIndex++) {
             if (index.getFirstRow(rowIndex) != rowIndex) {
