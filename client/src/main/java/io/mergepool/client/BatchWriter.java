@@ -6,7 +6,6 @@ import io.mergepool.common.MergepoolException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.apache.arrow.flight.impl.Flight;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.pojo.ArrowType;
@@ -37,7 +36,7 @@ public final class BatchWriter implements AutoCloseable {
     private int rowCount;
     private long sizeBytes;
     // The batch from the first attempt to send it until its acknowledgement. It is on the heap, so it outlives close().
-    private @Nullable List<Flight.FlightData> pendingMessages;
+    private @Nullable IngestRequest pendingRequest;
     private @Nullable MergepoolException finalError;
     private boolean isClosed;
 
@@ -94,13 +93,13 @@ public final class BatchWriter implements AutoCloseable {
         if (rowCount == 0) {
             return;
         }
-        if (pendingMessages == null) {
+        if (pendingRequest == null) {
             batch.setRowCount(rowCount);
-            pendingMessages = FlightMessages.createIngestMessages(tableName, batch, producer.createRequestId());
+            pendingRequest = new IngestRequest(tableName, batch, producer.createRequestId());
             batch.getFieldVectors().forEach(FieldVector::reset);
         }
         try {
-            client.sendIngestMessages(pendingMessages);
+            client.sendIngest(pendingRequest);
         } catch (MergepoolException error) {
             if (error.getCode().isRetriable()) {
                 throw error;
@@ -108,7 +107,7 @@ public final class BatchWriter implements AutoCloseable {
             finalError = error;
             throw createBatchError(error);
         }
-        pendingMessages = null;
+        pendingRequest = null;
         rowCount = 0;
         sizeBytes = 0;
     }
@@ -126,7 +125,7 @@ public final class BatchWriter implements AutoCloseable {
             throw new IllegalStateException("The BatchWriter of table " + tableName + " is closed");
         }
         // Flushing first means that a call that throws has not added its row.
-        if (pendingMessages != null || rowCount >= maxRowCount || sizeBytes >= MAX_BATCH_BYTES) {
+        if (pendingRequest != null || rowCount >= maxRowCount || sizeBytes >= MAX_BATCH_BYTES) {
             flush();
         }
         for (int index = 0; index < values.length; index++) {

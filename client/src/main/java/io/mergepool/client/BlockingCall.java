@@ -15,45 +15,91 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** One gRPC call whose requests are all known at the start and whose responses one thread reads with flow control. */
-final class BlockingCall<R> implements AutoCloseable {
+/** One gRPC call whose responses are read with flow control, by one thread at a time. */
+final class BlockingCall<Q, R> implements AutoCloseable {
     private static final int PREFETCH_COUNT = 4;
 
     /** A response, the error that ended the call, or neither for its successful end. */
     private record Event<R>(@Nullable R response, @Nullable MergepoolException error) {}
 
     private final NodeConnection connection;
-    private final ClientCall<?, R> call;
+    private final ClientCall<Q, R> call;
     private final Duration responseTimeout;
     // Flow control bounds the queue at PREFETCH_COUNT + 1.
     private final BlockingQueue<Event<R>> events = new LinkedBlockingQueue<>();
     private @Nullable Event<R> finalEvent;
     private int unreplacedResponseCount;
 
-    private BlockingCall(NodeConnection connection, ClientCall<?, R> call, Duration responseTimeout) {
+    private BlockingCall(NodeConnection connection, ClientCall<Q, R> call, Duration responseTimeout) {
         this.connection = connection;
         this.call = call;
         this.responseTimeout = responseTimeout;
     }
 
-    static <Q, R> BlockingCall<R> start(
+    /** Starts a call and sends all of its requests. */
+    static <Q, R> BlockingCall<Q, R> start(
             NodeConnection connection,
             MethodDescriptor<Q, R> method,
             Metadata headers,
             List<Q> requests,
             Duration responseTimeout) {
-        ClientCall<Q, R> call =
-                connection.getChannel().newCall(method, connection.getActivity().createCallOptions());
-        BlockingCall<R> blockingCall = new BlockingCall<>(connection, call, responseTimeout);
         long requestBytes = requests.stream()
                 .mapToLong(request -> ((MessageLite) request).getSerializedSize())
                 .sum();
+        BlockingCall<Q, R> blockingCall = open(connection, method, headers, requestBytes, responseTimeout);
+        requests.forEach(blockingCall::sendRequest);
+        blockingCall.endRequests();
+        return blockingCall;
+    }
+
+    /** Starts a call for {@link #exchangeMessage}. */
+    static <Q, R> BlockingCall<Q, R> open(
+            NodeConnection connection, MethodDescriptor<Q, R> method, Metadata headers, Duration responseTimeout) {
+        return open(connection, method, headers, 0, responseTimeout);
+    }
+
+    private static <Q, R> BlockingCall<Q, R> open(
+            NodeConnection connection,
+            MethodDescriptor<Q, R> method,
+            Metadata headers,
+            long requestBytes,
+            Duration responseTimeout) {
+        ClientCall<Q, R> call =
+                connection.getChannel().newCall(method, connection.getActivity().createCallOptions());
+        BlockingCall<Q, R> blockingCall = new BlockingCall<>(connection, call, responseTimeout);
         connection.getActivity().recordRequestStart(requestBytes);
         call.start(blockingCall.new QueueingListener(requestBytes), headers);
         call.request(PREFETCH_COUNT);
-        requests.forEach(call::sendMessage);
-        call.halfClose();
         return blockingCall;
+    }
+
+    void sendRequest(Q request) {
+        call.sendMessage(request);
+    }
+
+    void endRequests() {
+        call.halfClose();
+    }
+
+    /** Sends {@code request} and returns the result of {@link #readResponse}. */
+    @Nullable
+    R exchangeMessage(Q request) {
+        long requestBytes = ((MessageLite) request).getSerializedSize();
+        long startNanos = System.nanoTime();
+        connection.getActivity().recordRequestStart(requestBytes);
+        R response = null;
+        try {
+            sendRequest(request);
+            response = readResponse();
+            return response;
+        } finally {
+            connection.getActivity().recordRequestEnd(requestBytes, System.nanoTime() - startNanos, response != null);
+        }
+    }
+
+    /** Returns whether a response or the end of the call has arrived and has not been read. */
+    boolean hasUnreadEvent() {
+        return !events.isEmpty();
     }
 
     /** Returns the next response, or null once the call has ended successfully. */
@@ -125,6 +171,11 @@ final class BlockingCall<R> implements AutoCloseable {
 
         QueueingListener(long requestBytes) {
             this.requestBytes = requestBytes;
+        }
+
+        @Override
+        public void onHeaders(Metadata headers) {
+            connection.recordResponseHeaders(headers);
         }
 
         @Override

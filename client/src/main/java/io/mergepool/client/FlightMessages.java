@@ -3,12 +3,12 @@ package io.mergepool.client;
 import com.google.protobuf.Any;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
-import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.StatementHandle;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import org.apache.arrow.flight.impl.Flight;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandGetPrimaryKeys;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandGetTables;
@@ -78,25 +78,24 @@ final class FlightMessages {
         return Schema.deserializeMessage(ByteBuffer.wrap(message));
     }
 
-    /** Returns the schema message and the record batch message of one DoPut. Copies {@code rows}. */
-    static List<Flight.FlightData> createIngestMessages(String tableName, VectorSchemaRoot rows, RequestId requestId) {
+    /** Returns the first message of an ingest, with its command and schema. */
+    static Flight.FlightData createIngestCommand(String tableName, Schema schema, Map<String, String> options) {
         CommandStatementIngest command = CommandStatementIngest.newBuilder()
                 .setTable(tableName)
                 .setTableDefinitionOptions(APPEND_TO_EXISTING_TABLE)
-                .putOptions(PRODUCER_ID_KEY, requestId.getProducerId())
-                .putOptions(BATCH_NUMBER_KEY, Long.toString(requestId.getBatchNumber()))
+                .putAllOptions(options)
                 .build();
-        Flight.FlightData schemaMessage = Flight.FlightData.newBuilder()
+        return Flight.FlightData.newBuilder()
                 .setFlightDescriptor(Flight.FlightDescriptor.newBuilder()
                         .setType(Flight.FlightDescriptor.DescriptorType.CMD)
                         .setCmd(Any.pack(command).toByteString()))
-                .setDataHeader(UnsafeByteOperations.unsafeWrap(
-                        MessageSerializer.serializeMetadata(rows.getSchema(), IpcOption.DEFAULT)))
+                .setDataHeader(
+                        UnsafeByteOperations.unsafeWrap(MessageSerializer.serializeMetadata(schema, IpcOption.DEFAULT)))
                 .build();
-        return List.of(schemaMessage, createBatchMessage(rows));
     }
 
-    private static Flight.FlightData createBatchMessage(VectorSchemaRoot rows) {
+    /** Copies {@code rows}. */
+    static Flight.FlightData createBatchMessage(VectorSchemaRoot rows) {
         try (ArrowRecordBatch batch = new VectorUnloader(rows).getRecordBatch()) {
             byte[] body = new byte[Math.toIntExact(batch.computeBodyLength())];
             for (int index = 0; index < batch.getBuffers().size(); index++) {

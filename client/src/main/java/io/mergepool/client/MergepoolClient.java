@@ -151,11 +151,13 @@ public final class MergepoolClient implements AutoCloseable {
 
     private Metadata createAttemptHeaders() {
         Metadata headers = BearerTokens.createHeaders(token);
-        long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
-        headers.put(
-                ATTEMPT_NUMBER_HEADER,
-                Long.toString(LAST_ATTEMPT_NUMBER.updateAndGet(last -> Math.max(last + 1, nowMicros))));
+        headers.put(ATTEMPT_NUMBER_HEADER, Long.toString(createAttemptNumber()));
         return headers;
+    }
+
+    private static long createAttemptNumber() {
+        long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+        return LAST_ATTEMPT_NUMBER.updateAndGet(last -> Math.max(last + 1, nowMicros));
     }
 
     /** Returns true for every statement that is not a query, and for a few queries. */
@@ -267,14 +269,21 @@ public final class MergepoolClient implements AutoCloseable {
     }
 
     private int sendRows(String tableName, VectorSchemaRoot rows, RequestId requestId) {
-        sendIngestMessages(FlightMessages.createIngestMessages(tableName, rows, requestId));
+        sendIngest(new IngestRequest(tableName, rows, requestId));
         return rows.getRowCount();
     }
 
-    void sendIngestMessages(List<Flight.FlightData> messages) {
+    void sendIngest(IngestRequest request) {
         retries.runRequest(() -> true, connection -> {
-            BlockingCall.start(connection, BUFFERED_PUT_METHOD, createAttemptHeaders(), messages, responseTimeout)
-                    .readLastResponse();
+            if (!connection.getIngestStreams().trySendRequest(request, token, createAttemptNumber(), responseTimeout)) {
+                BlockingCall.start(
+                                connection,
+                                BUFFERED_PUT_METHOD,
+                                createAttemptHeaders(),
+                                request.createCallMessages(),
+                                responseTimeout)
+                        .readLastResponse();
+            }
             return true;
         });
     }
@@ -339,7 +348,7 @@ public final class MergepoolClient implements AutoCloseable {
         return response;
     }
 
-    private <Q, R> BlockingCall<R> startCall(
+    private <Q, R> BlockingCall<Q, R> startCall(
             NodeConnection connection, MethodDescriptor<Q, R> method, List<Q> requests) {
         return BlockingCall.start(connection, method, BearerTokens.createHeaders(token), requests, responseTimeout);
     }

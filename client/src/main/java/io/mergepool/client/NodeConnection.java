@@ -7,6 +7,7 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.protobuf.ProtoUtils;
+import io.mergepool.common.IngestStreams;
 import io.mergepool.protocol.Empty;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -44,11 +45,13 @@ final class NodeConnection {
     private final String address;
     private final ManagedChannel channel;
     private final LinkActivity activity = new LinkActivity();
+    private final IngestStreamPool ingestStreams = new IngestStreamPool(this);
     private final AtomicBoolean isProbeRunning = new AtomicBoolean();
     private volatile long lastProbeEndNanos = System.nanoTime() - PROBE_INTERVAL.toNanos();
     private volatile long failedProbeCount;
     private volatile boolean isResponsive = true;
     private volatile boolean hasResponded;
+    private volatile boolean supportsIngestStreams;
     private volatile long lastRefusalNanos = System.nanoTime() - SLOW_START_DURATION.toNanos();
     private volatile int timeoutDoublingCount;
     private volatile long lastSlowProbeNanos;
@@ -68,6 +71,21 @@ final class NodeConnection {
 
     LinkActivity getActivity() {
         return activity;
+    }
+
+    IngestStreamPool getIngestStreams() {
+        return ingestStreams;
+    }
+
+    /** Returns whether the server has announced that since its connection last failed. Release 0.3.0 does not. */
+    boolean supportsIngestStreams() {
+        return supportsIngestStreams;
+    }
+
+    void recordResponseHeaders(Metadata headers) {
+        if (!supportsIngestStreams && headers.containsKey(IngestStreams.SUPPORT_HEADER)) {
+            supportsIngestStreams = true;
+        }
     }
 
     boolean isResponsive() {
@@ -94,6 +112,7 @@ final class NodeConnection {
         } else if (status.getCode() == Status.Code.UNAVAILABLE
                 && trailers.keys().isEmpty()) {
             isResponsive = false;
+            supportsIngestStreams = false;
         }
     }
 

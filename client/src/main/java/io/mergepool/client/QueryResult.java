@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A streamed result. The server sends only as fast as the batches are read. Not thread-safe. */
 public final class QueryResult implements AutoCloseable {
-    private final BlockingCall<Flight.FlightData> call;
+    private final BlockingCall<Flight.Ticket, Flight.FlightData> call;
     private final BufferAllocator allocator;
     private final VectorSchemaRoot root;
     private Flight.@Nullable FlightData firstBatch;
 
     /** Waits for the first batch or the end of the result, so that a failure until then can be retried. */
-    QueryResult(BlockingCall<Flight.FlightData> call, BufferAllocator allocator) {
+    QueryResult(BlockingCall<Flight.Ticket, Flight.FlightData> call, BufferAllocator allocator) {
         Flight.FlightData schemaMessage = call.readResponse();
         if (schemaMessage == null) {
             throw new MergepoolException(ErrorCode.INTERNAL, "The server sent a result without a schema");

@@ -7,6 +7,7 @@ import io.mergepool.frontend.flight.CallAuthenticator;
 import io.mergepool.frontend.flight.CallMemory;
 import io.mergepool.frontend.flight.FlightRequestHandler;
 import io.mergepool.frontend.flight.IdleStreamMonitor;
+import io.mergepool.frontend.flight.IngestStreamHandler;
 import io.mergepool.frontend.flight.RequestParser;
 import io.mergepool.frontend.migration.LegacyStatements;
 import io.mergepool.frontend.statement.SqlServices;
@@ -52,6 +53,7 @@ public final class FlightSqlService implements BindableService, AutoCloseable {
     public ServerServiceDefinition bindService() {
         return RequestParser.wrapService(ServerInterceptors.intercept(
                 new FlightRequestHandler(this::createCallSession, statements, legacyStatements, idleMonitor),
+                IngestStreamHandler.SUPPORT_ANNOUNCER,
                 CallMemory.createInterceptor(memory),
                 new CallAuthenticator(warehouse)));
     }

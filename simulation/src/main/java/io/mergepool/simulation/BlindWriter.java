@@ -1,8 +1,8 @@
 package io.mergepool.simulation;
 
-import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.protocol.CatalogTenant;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRecord;
@@ -14,7 +14,6 @@ import io.mergepool.protocol.TableWrite;
 import io.mergepool.protocol.TenantPolicy;
 import io.mergepool.shard.ShardHost;
 import io.mergepool.shard.ledger.CommitRecords;
-import io.mergepool.shard.wal.CommitMessages;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,20 +1,19 @@
 package io.mergepool.simulation;
 
-import io.mergepool.format.key.KeyCodec;
-import io.mergepool.protocol.ShardBatch;
 import static java.util.Objects.requireNonNull;
 
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
-import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.format.batch.RowBatches;
+import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.protocol.SchemaMessage;
+import io.mergepool.protocol.ShardBatch;
 import io.mergepool.shard.wal.CommitMessages;
 import io.mergepool.simulation.InvariantViolation.Invariant;
 import io.mergepool.storage.ShardSnapshot;

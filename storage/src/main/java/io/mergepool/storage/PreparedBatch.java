@@ -5,8 +5,6 @@ import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.key.Keys;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.storage.memtable.Memtable;
-import io.mergepool.storage.visibility.Segment;
-import java.util.Arrays;
 
 /** A write batch with its normalized keys and their hashes. It holds no resource. */
 public final class PreparedBatch {

@@ -50,7 +50,7 @@ public final class BatchCodec {
         return encodeByShard(batch, keyCodec.computeShardIndexes(batch, shardCount), shardCount);
     }
 
-    /** @param shardIndexes the shard of each row */
+    /** Like {@link #encodeByShard(RowBatch, KeyCodec, int)}, given the shard of each row. */
     public static SortedMap<Integer, byte[]> encodeByShard(RowBatch batch, int[] shardIndexes, int shardCount) {
         int rowCount = checkRowCount(batch);
         int[] positions = new int[shardCount];

@@ -296,7 +296,8 @@ public final class EncodedBatch {
             int endRow = firstRow + batch.rowCount;
             if (batch.hasDictionary(columnIndex)) {
                 for (int row = firstRow; row < endRow; row++) {
-                    checkFormat(values[row] >= 0 && values[row] < strings.lengths.count, "dictionary code", values[row]);
+                    checkFormat(
+                            values[row] >= 0 && values[row] < strings.lengths.count, "dictionary code", values[row]);
                     codes[row] = firstCode + (int) values[row];
                 }
             } else {

@@ -148,6 +148,11 @@ public final class ArrowStreamDecoder {
         batchMemory.setBytes(0);
     }
 
+    /** Makes error messages count rows from the start of the next batch. */
+    public void resetRowNumbers() {
+        decodedRowCount = 0;
+    }
+
     /** Refuses a batch that would be too large once decoded: a column of NULLs takes no space in a message. */
     public static void checkValueCount(long rowCount, int columnCount) {
         if (rowCount < 0 || rowCount > SqlLimits.MAX_WRITE_BYTES / Long.BYTES / Math.max(1, columnCount)) {

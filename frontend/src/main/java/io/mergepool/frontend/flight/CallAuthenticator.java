@@ -55,15 +55,7 @@ public final class CallAuthenticator implements ServerInterceptor {
 
         @Override
         public OptionalLong findAttemptNumber() {
-            String text = headers.get(ATTEMPT_NUMBER_KEY);
-            if (text == null) {
-                return OptionalLong.empty();
-            }
-            Long number = Longs.tryParse(text);
-            if (number == null || number < 0) {
-                throw createInvalidArgument("Expected an integer of 0 or more: attempt_number=" + text);
-            }
-            return OptionalLong.of(number);
+            return parseAttemptNumber(headers.get(ATTEMPT_NUMBER_KEY));
         }
 
         /** Returns the request id in {@code options} or else in the headers, or null if there is none. */
@@ -71,24 +63,36 @@ public final class CallAuthenticator implements ServerInterceptor {
         RequestId findRequestId(Map<String, String> options) {
             String producerId = options.getOrDefault(PRODUCER_ID, headers.get(PRODUCER_ID_KEY));
             String batchText = options.getOrDefault(BATCH_NUMBER, headers.get(BATCH_NUMBER_KEY));
-            if (producerId == null && batchText == null) {
-                return null;
-            }
-            Long batchNumber = batchText == null ? null : Longs.tryParse(batchText);
-            if (producerId == null
-                    || producerId.isEmpty()
-                    || producerId.length() > ValueLimits.MAX_PRODUCER_ID_LENGTH
-                    || batchNumber == null
-                    || batchNumber < 0) {
-                throw createInvalidArgument(
-                        "Expected a producer_id of 1 to %d characters together with a batch_number of 0 or more: producer_id=%s, batch_number=%s"
-                                .formatted(ValueLimits.MAX_PRODUCER_ID_LENGTH, producerId, batchText));
-            }
-            return RequestId.newBuilder()
-                    .setProducerId(producerId)
-                    .setBatchNumber(batchNumber)
-                    .build();
+            return producerId == null && batchText == null ? null : parseRequestId(producerId, batchText);
         }
+    }
+
+    static OptionalLong parseAttemptNumber(@Nullable String text) {
+        if (text == null) {
+            return OptionalLong.empty();
+        }
+        Long number = Longs.tryParse(text);
+        if (number == null || number < 0) {
+            throw createInvalidArgument("Expected an integer of 0 or more: attempt_number=" + text);
+        }
+        return OptionalLong.of(number);
+    }
+
+    static RequestId parseRequestId(@Nullable String producerId, @Nullable String batchText) {
+        Long batchNumber = batchText == null ? null : Longs.tryParse(batchText);
+        if (producerId == null
+                || producerId.isEmpty()
+                || producerId.length() > ValueLimits.MAX_PRODUCER_ID_LENGTH
+                || batchNumber == null
+                || batchNumber < 0) {
+            throw createInvalidArgument(
+                    "Expected a producer_id of 1 to %d characters together with a batch_number of 0 or more: producer_id=%s, batch_number=%s"
+                            .formatted(ValueLimits.MAX_PRODUCER_ID_LENGTH, producerId, batchText));
+        }
+        return RequestId.newBuilder()
+                .setProducerId(producerId)
+                .setBatchNumber(batchNumber)
+                .build();
     }
 
     public CallAuthenticator(Warehouse warehouse) {

@@ -8,6 +8,7 @@ import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.Identifiers;
+import io.mergepool.common.IngestStreams;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
@@ -47,6 +48,9 @@ import org.jspecify.annotations.Nullable;
 final class IngestHandler implements PutHandler {
     /** A source column can be any number of times larger than its converted form. */
     private static final long MAX_RETAINED_SOURCE_BYTES = 16 << 20;
+
+    private static final Set<String> OPTION_NAMES =
+            Set.of(CallAuthenticator.PRODUCER_ID, CallAuthenticator.BATCH_NUMBER, IngestStreams.OPTION_NAME);
 
     private final Session session;
     private final TableDefinition table;
@@ -91,7 +95,7 @@ final class IngestHandler implements PutHandler {
         this.receivedBatches = new BatchBuffer(sourceMemory.createChild());
     }
 
-    private static void checkCommand(CommandStatementIngest command) {
+    static void checkCommand(CommandStatementIngest command) {
         FlightMessages.refuseTransaction(!command.getTransactionId().isEmpty());
         if (command.getTemporary()) {
             throw createUnsupported("A temporary table");
@@ -103,9 +107,9 @@ final class IngestHandler implements PutHandler {
                     command.getTable()));
         }
         for (String option : command.getOptionsMap().keySet()) {
-            if (!option.equals(CallAuthenticator.PRODUCER_ID) && !option.equals(CallAuthenticator.BATCH_NUMBER)) {
+            if (!OPTION_NAMES.contains(option)) {
                 throw createInvalidArgument("Unknown ingest option " + SqlErrors.quoteValue(option)
-                        + "; expected producer_id or batch_number");
+                        + "; expected producer_id, batch_number or " + IngestStreams.OPTION_NAME);
             }
         }
     }

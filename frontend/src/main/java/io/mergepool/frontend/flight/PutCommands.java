@@ -44,6 +44,9 @@ record PutCommands(Session session, CallAuthenticator.Caller caller, StatementCa
         return switch (FlightMessages.getTypeName(command)) {
             case "CommandStatementIngest" -> {
                 CommandStatementIngest ingest = FlightMessages.parseMessage(CommandStatementIngest.parser(), body);
+                if (IngestStreamHandler.isSelected(ingest)) {
+                    yield new IngestStreamHandler(session, caller, ingest);
+                }
                 RequestId requestId = caller.findRequestId(ingest.getOptionsMap());
                 WriteAttempt attempt =
                         requestId == null ? null : caller.createWriteAttempt(session, requestId, ingest.getTable());

@@ -2,9 +2,12 @@ package io.mergepool.frontend.flight;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
+import com.google.protobuf.MessageLite;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
+import io.mergepool.common.IngestStreams;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.frontend.arrow.ArrowStreamDecoder;
 import io.mergepool.frontend.statement.WriteAttempt;
@@ -18,7 +21,7 @@ import java.util.function.LongConsumer;
 import org.apache.arrow.flight.impl.Flight;
 import org.jspecify.annotations.Nullable;
 
-/** One DoPut call. Nothing is written unless the client completes its stream. */
+/** One DoPut call. Nothing is written unless the client completes its stream, except by an {@link IngestStreamHandler}. */
 final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMonitor.IdleStream {
     /** The rows of a message are decoded, encoded for their shards, and sent. */
     private static final int MESSAGE_COPY_COUNT = 3;
@@ -33,6 +36,10 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
     private @Nullable WriteAttempt ingestAttempt;
     private long idleStartNanos = System.nanoTime();
     private boolean isEnded;
+    /** Whether a batch of an ingest stream awaits its outcome. No message is read meanwhile. */
+    private boolean isCommitting;
+
+    private boolean isHalfClosed;
 
     /** Null once the input has ended: its memory is then unreserved, and the call may stay open. */
     private @Nullable ArrowStreamDecoder decoder;
@@ -48,40 +55,108 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
         // With a handler, responding to a cancelled call does nothing instead of throwing.
         responses.setOnCancelHandler(() -> {});
         idleMonitor.addStream(this);
+        responses.disableAutoRequest();
+        responses.request(1);
     }
 
     @Override
     public void onNext(Flight.FlightData message) {
+        lock.lock();
+        try {
+            runStep(() -> handleMessage(message));
+            if (isCommitting) {
+                commitBatch(Objects.requireNonNull(handler));
+            } else {
+                responses.request(1);
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void handleMessage(Flight.FlightData message) {
+        commands.caller().access().checkToken();
+        if (handler == null) {
+            handler = commands.createHandler(
+                    FlightMessages.parseCommand(message.getFlightDescriptor()), attempt -> ingestAttempt = attempt);
+        }
+        if (!handler.readsBatches()) {
+            // The Java client waits for the response to a plain update before it completes its stream.
+            finishRequest(handler);
+            return;
+        }
+        ArrowStreamDecoder openDecoder = Objects.requireNonNull(decoder);
+        if (handler instanceof IngestStreamHandler stream) {
+            ingestAttempt = stream.startMessage(message.getAppMetadata());
+            openDecoder.resetRowNumbers();
+        }
+        if (message.getSerializedSize() > IngestStreams.MAX_SMALL_MESSAGE_BYTES) {
+            headroomWaiter.accept((long) MESSAGE_COPY_COUNT * message.getSerializedSize());
+        }
+        ArrowStreamDecoder.DecodedBatch batch = openDecoder.decodeMessage(message);
+        if (batch != null) {
+            handler.addBatch(batch);
+            openDecoder.releaseBatch();
+            isCommitting = handler instanceof IngestStreamHandler;
+        } else if (handler instanceof IngestStreamHandler && ingestAttempt != null) {
+            throw createInvalidArgument("Only a record batch of an ingest stream may have app_metadata");
+        }
+    }
+
+    private void commitBatch(PutHandler stream) {
+        Future<?> _ = CompletableFuture.completedFuture(stream)
+                .thenCompose(PutHandler::finishRequest)
+                .whenComplete((metadata, error) -> {
+                    lock.lock();
+                    try {
+                        isCommitting = false;
+                        if (error == null) {
+                            answerBatch(stream, metadata);
+                        } else {
+                            failRequest(error);
+                        }
+                    } finally {
+                        lock.unlock();
+                    }
+                });
+    }
+
+    private void answerBatch(PutHandler stream, MessageLite metadata) {
+        stream.close();
+        ingestAttempt = null;
         runStep(() -> {
-            commands.caller().access().checkToken();
-            if (handler == null) {
-                handler = commands.createHandler(
-                        FlightMessages.parseCommand(message.getFlightDescriptor()), attempt -> ingestAttempt = attempt);
-            }
-            if (!handler.readsBatches()) {
-                // The Java client waits for the response to a plain update before it completes its stream.
-                finishRequest(handler);
-                return;
-            }
-            if (message.getSerializedSize() > SmallIngestFilter.MAX_MESSAGE_BYTES) {
-                headroomWaiter.accept((long) MESSAGE_COPY_COUNT * message.getSerializedSize());
-            }
-            ArrowStreamDecoder openDecoder = Objects.requireNonNull(decoder);
-            ArrowStreamDecoder.DecodedBatch batch = openDecoder.decodeMessage(message);
-            if (batch != null) {
-                handler.addBatch(batch);
-                openDecoder.releaseBatch();
+            sendResult(metadata);
+            if (isHalfClosed) {
+                endStream();
+            } else {
+                responses.request(1);
             }
         });
+    }
+
+    private void sendResult(MessageLite metadata) {
+        responses.onNext(Flight.PutResult.newBuilder()
+                .setAppMetadata(metadata.toByteString())
+                .build());
+    }
+
+    private void endStream() {
+        endInput();
+        responses.onCompleted();
     }
 
     @Override
     public void onCompleted() {
         runStep(() -> {
+            isHalfClosed = true;
             if (handler == null) {
                 throw createInvalidArgument("The DoPut stream ended before its Flight descriptor");
             }
-            finishRequest(handler);
+            if (!(handler instanceof IngestStreamHandler)) {
+                finishRequest(handler);
+            } else if (!isCommitting) {
+                endStream();
+            }
         });
     }
 
@@ -89,7 +164,7 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
     public void onError(Throwable error) {
         runStep(() -> {
             endInput();
-            if (handler != null) {
+            if (handler != null && !isCommitting) {
                 handler.close();
             }
         });
@@ -99,8 +174,13 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
     public void endIfIdle(long cutoffNanos, MergepoolException error) {
         if (lock.tryLock()) {
             try {
-                if (!isEnded && idleStartNanos - cutoffNanos < 0) {
-                    failRequest(error);
+                if (!isEnded && !isCommitting && idleStartNanos - cutoffNanos < 0) {
+                    // A batch that the client of an ingest stream has just sent is not at fault.
+                    failRequest(
+                            handler instanceof IngestStreamHandler
+                                            && !error.getCode().isRetriable()
+                                    ? new MergepoolException(ErrorCode.UNAVAILABLE, String.valueOf(error.getMessage()))
+                                    : error);
                 }
             } finally {
                 lock.unlock();
@@ -130,9 +210,7 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
                 return;
             }
             finishedHandler.close();
-            responses.onNext(Flight.PutResult.newBuilder()
-                    .setAppMetadata(metadata.toByteString())
-                    .build());
+            sendResult(metadata);
             responses.onCompleted();
         });
     }

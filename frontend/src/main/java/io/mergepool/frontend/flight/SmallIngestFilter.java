@@ -1,6 +1,7 @@
 package io.mergepool.frontend.flight;
 
 import com.google.protobuf.Any;
+import io.mergepool.common.IngestStreams;
 import java.util.function.Predicate;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.MessageHeader;
@@ -11,14 +12,17 @@ import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementIngest;
 /**
  * Tests the messages of one DoPut call, in order, for whether handling them takes about a millisecond and cannot block.
  * That holds for the schema and the first record batch of a small ingest, and for the end of the stream after them.
+ * It holds for every small batch of an ingest stream.
  */
 public final class SmallIngestFilter implements Predicate<Flight.FlightData> {
-    static final int MAX_MESSAGE_BYTES = 256 << 10;
     /** Columns of NULLs take no bytes in a message. */
     static final int MAX_ROW_COUNT = 2048;
 
     private final Predicate<String> isTableCached;
-    private int messageCount;
+    private boolean hasCommand;
+    private boolean hasBatch;
+    private String tableName = "";
+    private boolean isStream;
 
     /** @param isTableCached whether the warehouse finds the caller's table of that name without blocking */
     public SmallIngestFilter(Predicate<String> isTableCached) {
@@ -28,23 +32,32 @@ public final class SmallIngestFilter implements Predicate<Flight.FlightData> {
     @Override
     public boolean test(Flight.FlightData message) {
         try {
-            return message.getSerializedSize() <= MAX_MESSAGE_BYTES
-                    && switch (++messageCount) {
-                        case 1 -> isIngestIntoCachedTable(message);
-                        case 2 -> isSmallBatch(message);
-                        default -> false;
-                    };
+            return message.getSerializedSize() <= IngestStreams.MAX_SMALL_MESSAGE_BYTES
+                    && (hasCommand ? testBatch(message) : testCommand(message))
+                    && isTableCached.test(tableName);
         } catch (RuntimeException _) {
             // The call's handler reports what is malformed.
             return false;
         }
     }
 
-    private boolean isIngestIntoCachedTable(Flight.FlightData message) {
+    private boolean testCommand(Flight.FlightData message) {
+        hasCommand = true;
         Any command = FlightMessages.parseCommand(message.getFlightDescriptor());
-        return FlightMessages.getTypeName(command).equals("CommandStatementIngest")
-                && isTableCached.test(FlightMessages.parseMessage(CommandStatementIngest.parser(), command.getValue())
-                        .getTable());
+        if (!FlightMessages.getTypeName(command).equals("CommandStatementIngest")) {
+            return false;
+        }
+        CommandStatementIngest ingest =
+                FlightMessages.parseMessage(CommandStatementIngest.parser(), command.getValue());
+        tableName = ingest.getTable();
+        isStream = IngestStreamHandler.isSelected(ingest);
+        return true;
+    }
+
+    private boolean testBatch(Flight.FlightData message) {
+        boolean isOnlyBatch = isStream || !hasBatch;
+        hasBatch = true;
+        return isOnlyBatch && isSmallBatch(message);
     }
 
     private static boolean isSmallBatch(Flight.FlightData message) {

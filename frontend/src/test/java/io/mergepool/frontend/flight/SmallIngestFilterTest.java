@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import io.mergepool.common.IngestStreams;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.arrow.flight.impl.Flight;
@@ -23,6 +24,20 @@ class SmallIngestFilterTest {
     }
 
     @Test
+    void acceptsEverySmallBatchOfAnIngestStream() {
+        Flight.FlightData command = createCommand(CommandStatementIngest.newBuilder()
+                .setTable("cached")
+                .putOptions(IngestStreams.OPTION_NAME, "true")
+                .build());
+        assertThat(testMessages(
+                        command,
+                        createBatch(10, 100),
+                        createBatch(10, 100),
+                        createBatch(SmallIngestFilter.MAX_ROW_COUNT + 1, 0)))
+                .containsExactly(true, true, true, false);
+    }
+
+    @Test
     void rejectsCommandsThatMayBlock() {
         assertThat(testMessages(createIngest("unknown"))).containsExactly(false);
         assertThat(testMessages(createCommand(CommandStatementUpdate.getDefaultInstance())))
@@ -36,7 +51,7 @@ class SmallIngestFilterTest {
                 .build();
         for (Flight.FlightData batch : List.of(
                 createBatch(SmallIngestFilter.MAX_ROW_COUNT + 1, 0),
-                createBatch(1, SmallIngestFilter.MAX_MESSAGE_BYTES),
+                createBatch(1, IngestStreams.MAX_SMALL_MESSAGE_BYTES),
                 malformed)) {
             assertThat(testMessages(createIngest("cached"), batch)).containsExactly(true, false);
         }

@@ -5,7 +5,6 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ErrorReason;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.frontend.statement.ProducerPool;
 import io.mergepool.node.catalog.Catalog;

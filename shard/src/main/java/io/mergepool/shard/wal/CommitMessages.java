@@ -1,26 +1,20 @@
 package io.mergepool.shard.wal;
 
-import io.mergepool.format.encoding.Bytes;
-import io.mergepool.format.batch.RowBatch;
-import io.mergepool.format.batch.BatchCodec;
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Lists;
 import com.google.protobuf.UnsafeByteOperations;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ErrorReason;
 import io.mergepool.common.GrpcServers;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.format.TableSchema;
+import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.EncodedBatch;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.encoding.Bytes;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.key.Keys;
 import io.mergepool.format.vector.BytesVector;
-import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.protocol.CommitRefusal;
 import io.mergepool.protocol.ShardBatch;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -142,8 +142,7 @@ public final class KeyHashIndex {
      * Maps {@code key[start, end)} to {@code sequence}, which is among the latest {@code rows}. Returns the key's
      * previous sequence among them, or NO_LOCATION.
      */
-    public long putSequence(
-            Memtable rows, long sequence, long hash, byte[] key, int start, int end) {
+    public long putSequence(Memtable rows, long sequence, long hash, byte[] key, int start, int end) {
         int tableIndex = getTableIndex(hash);
         long[] slots = tables.getPlain(tableIndex);
         long tag = getTag(hash);
