@@ -10,6 +10,7 @@ import io.mergepool.node.routing.FencedOperations;
 import io.mergepool.node.routing.ShardOwner;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.node.rpc.MessageFragments;
+import io.mergepool.node.rpc.NetworkThreads;
 import io.mergepool.node.rpc.ResponseStream;
 import io.mergepool.node.rpc.ShardErrors;
 import io.mergepool.protocol.CatalogReference;
@@ -40,6 +41,7 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
     private final Catalog catalog;
     private final CatalogLog catalogLog;
     private final Membership membership;
+    private final NetworkThreads networkThreads;
     private final Executor executor;
     private final Set<ResponseStream> openStreams = ConcurrentHashMap.newKeySet();
 
@@ -50,6 +52,7 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
             Catalog catalog,
             CatalogLog catalogLog,
             Membership membership,
+            NetworkThreads networkThreads,
             Executor executor) {
 
         this.senderFence = senderFence;
@@ -59,12 +62,14 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
         this.catalog = catalog;
         this.catalogLog = catalogLog;
         this.membership = membership;
+        this.networkThreads = networkThreads;
         this.executor = executor;
     }
 
     @Override
     public StreamObserver<ShardOperations> executeOperations(StreamObserver<ShardResults> observer) {
-        ResponseStream responses = new ResponseStream(observer);
+        ResponseStream responses =
+                new ResponseStream(observer, networkThreads.findCurrentThread().orElseThrow());
         OperationHandler handler = new OperationHandler(responses);
         ((ServerCallStreamObserver<ShardResults>) observer).setOnCancelHandler(handler::onCompleted);
         openStreams.add(responses);

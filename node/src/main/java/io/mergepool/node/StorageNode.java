@@ -259,7 +259,14 @@ final class StorageNode implements Incarnation {
                 host,
                 settings.listener().isFaultInjectionEnabled());
         peerService = new PeerGrpcService(
-                localOwner, host.getSenderFence(), host, catalog, catalogLog, membership, requestThreads);
+                localOwner,
+                host.getSenderFence(),
+                host,
+                catalog,
+                catalogLog,
+                membership,
+                networkThreads,
+                requestThreads);
         // The last interceptor of a service runs first.
         ServerInterceptor secretCheck = BearerTokens.createServerInterceptor(settings.secrets()::acceptsClusterSecret);
         CallerLookup callers = token -> catalog.getSnapshot()
