@@ -3,10 +3,12 @@ package io.mergepool.format.batch;
 import io.mergepool.format.encoding.AsciiPacking;
 import io.mergepool.format.encoding.BitPacking;
 import io.mergepool.format.encoding.ByteOutput;
+import io.mergepool.format.encoding.Bytes;
 import io.mergepool.format.encoding.BytesDictionary;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -27,12 +29,21 @@ final class BatchEncoder {
     /** By column: its values as codes of distinct entries, or null if it is written without a dictionary. */
     private final @Nullable BytesVector[] codedColumns;
 
+    /** By column: its NULL flags. Equal flags, such as those that only tombstones have, are one array. */
+    private final boolean[] @Nullable [] nullsByColumn;
+
     private final long[] values;
     private final int[] presentRows;
     /** The dictionary entries that a selection uses, in the order of first use. */
     private final int[] usedEntries;
     /** By code of a coded column: its index in usedEntries plus 1, or 0. */
     private int[] entryRanks = new int[0];
+
+    // The flags that presentRows reflects in the current selection, the offset of their bits, and the number of rows
+    // without one.
+    private boolean @Nullable [] writtenFlags;
+    private int writtenFlagsOffset;
+    private int presentCount;
 
     /** @param maxRowCount the size of the largest selection */
     BatchEncoder(RowBatch batch, int maxRowCount) {
@@ -41,7 +52,17 @@ final class BatchEncoder {
         this.presentRows = new int[maxRowCount];
         this.usedEntries = new int[maxRowCount + 1];
         this.codedColumns = new BytesVector[batch.columns().size()];
+        this.nullsByColumn = new boolean[codedColumns.length][];
+        boolean[] previousFlags = batch.tombstones();
         for (int columnIndex = 0; columnIndex < codedColumns.length; columnIndex++) {
+            boolean[] nulls = batch.columns().get(columnIndex).nulls();
+            if (nulls != null) {
+                if (previousFlags == null
+                        || !Arrays.equals(nulls, 0, batch.rowCount(), previousFlags, 0, batch.rowCount())) {
+                    previousFlags = nulls;
+                }
+                nullsByColumn[columnIndex] = previousFlags;
+            }
             if (batch.columns().get(columnIndex) instanceof BytesVector column) {
                 codedColumns[columnIndex] = assignCodes(column, batch.rowCount());
             }
@@ -90,11 +111,12 @@ final class BatchEncoder {
         output.writeByte(BatchCodec.FORMAT_VERSION);
         output.writeVarint(rowCount);
         output.writeVarint(codedColumns.length);
+        writtenFlags = null;
         writeFlags(batch.tombstones(), rows, rowCount, /* marker */ 1, output);
         for (int columnIndex = 0; columnIndex < codedColumns.length; columnIndex++) {
             ColumnVector column = batch.columns().get(columnIndex);
             int headerOffset = output.getSize();
-            int valueCount = writeFlags(column.nulls(), rows, rowCount, BatchCodec.HAS_NULLS, output);
+            int valueCount = writeFlags(nullsByColumn[columnIndex], rows, rowCount, BatchCodec.HAS_NULLS, output);
             int[] valueRows = valueCount == rowCount ? rows : presentRows;
             BytesVector codedColumn = codedColumns[columnIndex];
             int encoding;
@@ -125,18 +147,32 @@ final class BatchEncoder {
         int length = Math.ceilDiv(rowCount, Byte.SIZE);
         byte[] target = output.reserve(length);
         int offset = output.getSize();
-        int clearCount = 0;
-        long bits = 0;
-        for (int index = 0; index < rowCount; index++) {
-            int flag = flags[rows[index]] ? 1 : 0;
-            presentRows[clearCount] = rows[index];
-            clearCount += 1 - flag;
-            bits = ((index & 7) == 0 ? 0 : bits) | ((long) flag << (index & 7));
-            target[offset + (index >>> 3)] = (byte) bits;
+        if (flags != writtenFlags) {
+            presentCount = packFlags(flags, rows, rowCount, target, offset);
+            writtenFlags = flags;
+            writtenFlagsOffset = offset;
+        } else if (presentCount < rowCount) {
+            System.arraycopy(target, writtenFlagsOffset, target, offset, length);
         }
-        if (clearCount < rowCount) {
+        if (presentCount < rowCount) {
             target[offset - 1] = (byte) marker;
             output.setSize(offset + length);
+        }
+        return presentCount;
+    }
+
+    /** Stores a bit for each row at {@code offset}, lists the rows without the flag in presentRows, and returns their number. */
+    private int packFlags(boolean[] flags, int[] rows, int rowCount, byte[] target, int offset) {
+        int clearCount = 0;
+        for (int start = 0; start < rowCount; start += Long.SIZE) {
+            long bits = 0;
+            for (int index = start; index < Math.min(rowCount, start + Long.SIZE); index++) {
+                int flag = flags[rows[index]] ? 1 : 0;
+                presentRows[clearCount] = rows[index];
+                clearCount += 1 - flag;
+                bits |= (long) flag << index;
+            }
+            Bytes.setLong(target, offset + start / Byte.SIZE, bits);
         }
         return clearCount;
     }

@@ -10,16 +10,21 @@ public final class AsciiPacking {
         return (int) BitPacking.getPackedLength(characterCount, PACKED_WORD_BYTES);
     }
 
+    public static boolean isAscii(byte[] data, int start, int end) {
+        int wordsEnd = end - (end - start) % Long.BYTES;
+        long combinedBits = Bytes.getPaddedLong(data, wordsEnd, end - wordsEnd);
+        for (int position = start; position < wordsEnd; position += Long.BYTES) {
+            combinedBits |= Bytes.getLong(data, position);
+        }
+        return (combinedBits & 0x8080808080808080L) == 0;
+    }
+
     /** Packs the bytes of {@code output} from {@code start} on, in place. Returns false unless all are ASCII. */
     public static boolean packTail(ByteOutput output, int start) {
         byte[] data = output.getData();
         int end = output.getSize();
         Bytes.setLong(data, end, 0);
-        long combinedBits = 0;
-        for (int position = start; position < end; position += Long.BYTES) {
-            combinedBits |= Bytes.getLong(data, position);
-        }
-        if ((combinedBits & 0x8080808080808080L) != 0) {
+        if (!isAscii(data, start, end)) {
             return false;
         }
         for (int source = start, target = start; source < end; source += Long.BYTES, target += PACKED_WORD_BYTES) {

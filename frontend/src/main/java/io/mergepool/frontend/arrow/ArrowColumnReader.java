@@ -8,6 +8,7 @@ import com.google.common.math.LongMath;
 import com.google.common.primitives.Bytes;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.ColumnType;
+import io.mergepool.format.encoding.AsciiPacking;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
@@ -143,22 +144,35 @@ final class ArrowColumnReader {
         return nulls != null && nulls[rowIndex];
     }
 
-    private static int readBit(ByteBuffer bits, int index) {
-        return (bits.get(index >>> 3) >>> (index & 7)) & 1;
+    /** Returns the bits of up to 64 rows from {@code firstRow} on, each XORed with {@code inversion}. */
+    private long readBits(ByteBuffer bitmap, int firstRow, long inversion) {
+        int bitCount = rowCount - firstRow;
+        if (bitCount >= Long.SIZE) {
+            return bitmap.getLong(firstRow / Byte.SIZE) ^ inversion;
+        }
+        long word = 0;
+        for (int shift = 0; shift < bitCount; shift += Byte.SIZE) {
+            word |= (bitmap.get((firstRow + shift) / Byte.SIZE) & 0xFFL) << shift;
+        }
+        return (word ^ inversion) & ((1L << bitCount) - 1);
     }
 
     private boolean[] readNulls(ByteBuffer validity) {
         boolean[] flags = new boolean[rowCount];
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            flags[rowIndex] = readBit(validity, rowIndex) == 0;
+        for (int firstRow = 0; firstRow < rowCount; firstRow += Long.SIZE) {
+            for (long bits = readBits(validity, firstRow, -1L); bits != 0; bits &= bits - 1) {
+                flags[firstRow + Long.numberOfTrailingZeros(bits)] = true;
+            }
         }
         return flags;
     }
 
     private LongVector readBooleans(ByteBuffer data) {
         long[] values = new long[rowCount];
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            values[rowIndex] = readBit(data, rowIndex);
+        for (int firstRow = 0; firstRow < rowCount; firstRow += Long.SIZE) {
+            for (long bits = readBits(data, firstRow, 0); bits != 0; bits &= bits - 1) {
+                values[firstRow + Long.numberOfTrailingZeros(bits)] = 1;
+            }
         }
         return new LongVector(values, nulls);
     }
@@ -372,11 +386,7 @@ final class ArrowColumnReader {
     }
 
     private BytesVector checkText(BytesVector column) {
-        int combinedBits = 0;
-        for (byte value : column.data()) {
-            combinedBits |= value;
-        }
-        boolean isAscii = combinedBits >= 0;
+        boolean isAscii = AsciiPacking.isAscii(column.data(), 0, column.data().length);
         for (int rowIndex = 0; !isAscii && rowIndex < rowCount; rowIndex++) {
             int start = column.getStart(rowIndex);
             if (!isNull(rowIndex)

@@ -8,7 +8,9 @@ import io.mergepool.format.Column;
 import io.mergepool.query.TableDefinition;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Resolves column names without regard to case. */
@@ -39,9 +41,16 @@ public final class ColumnNames {
     public static List<Integer> resolveColumns(TableDefinition table, List<String> names) {
         List<Column> columns = table.schema().columns();
         List<Integer> columnIndexes = new ArrayList<>(names.size());
+        Map<String, Integer> indexesByName = HashMap.newHashMap(columns.size());
+        for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+            if (columns.get(columnIndex).isVisible()) {
+                indexesByName.put(
+                        Identifiers.normalizeName(columns.get(columnIndex).name()), columnIndex);
+            }
+        }
         BitSet seenColumns = new BitSet();
         for (String name : names) {
-            int columnIndex = findColumn(columns, name);
+            int columnIndex = indexesByName.getOrDefault(Identifiers.normalizeName(name), -1);
             if (columnIndex < 0) {
                 throw createInvalidArgument(
                         ErrorReason.UNDEFINED_COLUMN,
