@@ -58,7 +58,7 @@ executor:
   minReplicas: 2
   maxReplicas: 100
   slots: 4
-  javaOptions: -Xmx2560m
+  javaOptions: -Xmx4096m
   resources:
-    requests: {cpu: "4", memory: 4Gi}
-    limits: {memory: 4Gi}
+    requests: {cpu: "4", memory: 6Gi}
+    limits: {memory: 6Gi}

@@ -54,7 +54,7 @@ final class PoolCommand {
                         executor.getIsDraining()));
     }
 
-    @Command(name = "shares", description = "Shows each tenant's running jobs against its fair share.")
+    @Command(name = "shares", description = "Shows each tenant's held slots against its fair share.")
     void listShares(@Mixin ConnectionOptions connection, @Mixin FormatOption format) throws IOException {
         format.printRows(
                 List.of(
@@ -64,7 +64,8 @@ final class PoolCommand {
                         "fair_share_slots",
                         "queued_jobs",
                         "deferred_jobs",
-                        "group"),
+                        "group",
+                        "held_slots"),
                 fetchStatus(connection).getTenantsList(),
                 tenant -> List.of(
                         tenant.getPolicy().getTenantName(),
@@ -73,7 +74,8 @@ final class PoolCommand {
                         Math.round(100 * tenant.getEntitledSlotCount()) / 100.0,
                         tenant.getQueuedJobCount(),
                         tenant.getDeferredJobCount(),
-                        tenant.getGroupName()));
+                        tenant.getGroupName(),
+                        tenant.getHeldSlotCount()));
     }
 
     @Command(name = "drain", description = "Makes an executor checkpoint its jobs and exit.")

@@ -20,7 +20,7 @@ final class JvmOptions {
     // Class metadata, compiled code, thread stacks and collector tables.
     private static final int JVM_OVERHEAD_MIB = 256;
     private static final int MIN_USABLE_MIB = 128;
-    private static final int EXECUTOR_MIB_PER_SLOT = 768;
+    private static final int EXECUTOR_MIB_PER_SLOT = 1152;
     private static final int SMALL_MACHINE_CPU_COUNT = 4;
 
     private JvmOptions() {}

@@ -6,6 +6,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.EventLoop;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.protocol.Assignment;
 import io.mergepool.protocol.AssignmentEnd;
 import io.mergepool.protocol.AttemptGrant;
 import io.mergepool.protocol.BeginAttemptRequest;
@@ -68,6 +69,7 @@ final class Attempt {
 
     private final EventLoop loop;
     private final JobDescriptor job;
+    private final boolean isOverlapped;
     private final JobOwner owner;
     private final MergeRunner runner;
     private final Listener listener;
@@ -80,26 +82,30 @@ final class Attempt {
     private EventLoop.@Nullable Timer delayTimer;
     private EventLoop.@Nullable Timer announcementTimer;
     private EventLoop.@Nullable Timer renewalTimer;
+    private long beganAtNanos;
     private long grantedAtNanos;
     private long interruptedAtNanos;
     private long firstReportNanos;
     private boolean isInterruptRequested;
     private boolean isFenced;
 
-    Attempt(EventLoop loop, JobDescriptor job, JobOwner owner, MergeRunner runner, Listener listener) {
+    Attempt(EventLoop loop, Assignment assignment, JobOwner owner, MergeRunner runner, Listener listener) {
         this.loop = loop;
-        this.job = job;
+        this.job = assignment.getJob();
+        this.isOverlapped = assignment.getIsOverlapped();
         this.owner = owner;
         this.runner = runner;
         this.listener = listener;
     }
 
     void begin(String executorName) {
+        beganAtNanos = loop.getNanoTime();
         AttemptLease.ClockReading requestTime = AttemptLease.ClockReading.readClocks(loop);
         handleOnLoop(
                 owner.beginAttempt(BeginAttemptRequest.newBuilder()
                         .setJobId(job.getJobId())
                         .setExecutorName(executorName)
+                        .setIsOverlapped(isOverlapped)
                         .setFormatVersion(StoredMessages.MERGE_OUTPUT_FORMAT_VERSION)
                         .build()),
                 newGrant -> startWork(newGrant, requestTime),
@@ -114,6 +120,17 @@ final class Attempt {
                             "Cannot reach the shard's owner: " + error.getMessage());
                     listener.handleCompletion();
                 });
+    }
+
+    /** Returns the fraction of the time since {@link #begin} in which the attempt needed a core. */
+    double computeBusyFraction() {
+        if (merge == null) {
+            return 0;
+        }
+        MergeRunner.StoreWaits waits = merge.getStoreWaits();
+        long nowNanos = loop.getNanoTime();
+        long busyNanos = nowNanos - grantedAtNanos - waits.downloadNanos() - waits.uploadNanos();
+        return (double) Math.max(0, busyNanos) / (double) Math.max(1, nowNanos - beganAtNanos);
     }
 
     /** Returns whether a merge is running whose sort of delta rows the next attempt would have to repeat. */

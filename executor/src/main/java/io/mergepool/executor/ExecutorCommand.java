@@ -38,6 +38,8 @@ public final class ExecutorCommand implements Callable<Integer> {
     private static final Logger LOGGER = LoggerFactory.getLogger(ExecutorCommand.class);
     private static final int MAX_SLOT_COUNT = 1024;
     private static final long BYTES_PER_SLOT = 512L << 20;
+    private static final long BYTES_PER_OVERLAPPED_JOB = 96L << 20;
+    private static final int MAX_OVERLAPPED_JOBS_PER_SLOT = 4;
 
     /** Within the 30 s that Kubernetes allows after SIGTERM by default. */
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(28);
@@ -54,9 +56,10 @@ public final class ExecutorCommand implements Callable<Integer> {
     @Option(
             names = "--slots",
             paramLabel = "COUNT",
-            description = "Concurrent merges, each using one core and up to 512 MiB. Default: as many as fit.")
+            description =
+                    "Cores to keep busy. Each takes 512 MiB of heap for a long merge, and 96 MiB for each of up to four short ones. Default: one for each core and 704 MiB.")
     private int slotCount = Math.clamp(
-            Runtime.getRuntime().maxMemory() / BYTES_PER_SLOT,
+            Runtime.getRuntime().maxMemory() / (BYTES_PER_SLOT + 2 * BYTES_PER_OVERLAPPED_JOB),
             1,
             Runtime.getRuntime().availableProcessors());
 
@@ -93,6 +96,10 @@ public final class ExecutorCommand implements Callable<Integer> {
                     Runtime.getRuntime().maxMemory() >> 20,
                     slotCount);
         }
+        int maxOverlappedJobCount = Math.clamp(
+                (Runtime.getRuntime().maxMemory() - slotCount * BYTES_PER_SLOT) / BYTES_PER_OVERLAPPED_JOB,
+                0,
+                MAX_OVERLAPPED_JOBS_PER_SLOT * slotCount);
         Files.createDirectories(spillDirectory);
         Secrets secrets = loadSecrets();
         TlsSettings tls = security.getTlsSettings();
@@ -121,6 +128,7 @@ public final class ExecutorCommand implements Callable<Integer> {
                     ExecutorLink.createEndpoints(schedulerChannels),
                     name,
                     slotCount,
+                    maxOverlappedJobCount,
                     address -> metrics.instrumentOwner(owners.getOwner(address)),
                     runner);
             metrics.registerSlots(slotCount, worker);
@@ -128,7 +136,12 @@ public final class ExecutorCommand implements Callable<Integer> {
             var _ = worker.getDrainStart().thenRun(shutdown::requestShutdown);
             worker.start();
             statusServer.setReadinessCheck(() -> !shutdown.isRequested());
-            LOGGER.info("Executor {} started: slotCount={}, statusPort={}", name, slotCount, statusServer.getPort());
+            LOGGER.info(
+                    "Executor {} started: slotCount={}, maxOverlappedJobCount={}, statusPort={}",
+                    name,
+                    slotCount,
+                    maxOverlappedJobCount,
+                    statusServer.getPort());
             shutdown.awaitRequest();
             boolean isDrained = drainWorker(worker);
             closeChannels(schedulerChannels);

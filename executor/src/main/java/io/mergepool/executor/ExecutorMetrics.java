@@ -23,6 +23,8 @@ final class ExecutorMetrics {
     void registerSlots(int slotCount, ExecutorWorker worker) {
         Gauge.builder("mergepool.executor.slots", () -> slotCount).register(registry);
         Gauge.builder("mergepool.executor.busy.slots", worker::getBusySlotCount).register(registry);
+        Gauge.builder("mergepool.executor.overlapped.jobs", worker::getOverlappedJobCount)
+                .register(registry);
     }
 
     /** Returns {@code owner} with its answered reports counted. */

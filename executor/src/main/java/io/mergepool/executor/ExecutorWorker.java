@@ -1,5 +1,7 @@
 package io.mergepool.executor;
 
+import static java.util.Objects.requireNonNull;
+
 import io.mergepool.common.EventLoop;
 import io.mergepool.poolclient.ExecutorLink;
 import io.mergepool.poolclient.SchedulerEndpoint;
@@ -43,15 +45,20 @@ public final class ExecutorWorker {
     private final CompletableFuture<Void> drainStart = new CompletableFuture<>();
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private final AtomicInteger busySlotCount = new AtomicInteger();
+    private final AtomicInteger overlappedJobCount = new AtomicInteger();
     private boolean isDraining;
 
-    /** @param ownerResolver maps a node's address to its JobService, without blocking */
+    /**
+     * @param maxOverlappedJobCount how many short jobs may run beside those in the slots
+     * @param ownerResolver maps a node's address to its JobService, without blocking
+     */
     public ExecutorWorker(
             EventLoop loop,
             RandomGenerator random,
             List<SchedulerEndpoint<ExecutorUpdate, ExecutorDirective>> endpoints,
             String executorName,
             int slotCount,
+            int maxOverlappedJobCount,
             Function<String, JobOwner> ownerResolver,
             MergeRunner runner) {
         this.loop = loop;
@@ -59,7 +66,8 @@ public final class ExecutorWorker {
         this.slotCount = slotCount;
         this.ownerResolver = ownerResolver;
         this.runner = runner;
-        this.link = new ExecutorLink(loop, random, endpoints, executorName, slotCount, new DirectiveListener());
+        this.link = new ExecutorLink(
+                loop, random, endpoints, executorName, slotCount, maxOverlappedJobCount, new DirectiveListener());
     }
 
     public void start() {
@@ -83,6 +91,10 @@ public final class ExecutorWorker {
 
     public int getBusySlotCount() {
         return busySlotCount.get();
+    }
+
+    public int getOverlappedJobCount() {
+        return overlappedJobCount.get();
     }
 
     private void beginDrain() {
@@ -120,15 +132,11 @@ public final class ExecutorWorker {
         public void startAssignment(Assignment assignment) {
             long assignmentId = assignment.getAssignmentId();
             if (isDraining) {
-                link.endAssignment(assignmentId, AssignmentEnd.Reason.INTERRUPTED, "");
+                link.endAssignment(assignmentId, AssignmentEnd.Reason.INTERRUPTED, "", 0);
                 return;
             }
             Attempt attempt = new Attempt(
-                    loop,
-                    assignment.getJob(),
-                    ownerResolver.apply(assignment.getNodeAddress()),
-                    runner,
-                    new Attempt.Listener() {
+                    loop, assignment, ownerResolver.apply(assignment.getNodeAddress()), runner, new Attempt.Listener() {
                         @Override
                         public void announceEnd() {
                             link.announceEnd(assignmentId);
@@ -136,8 +144,12 @@ public final class ExecutorWorker {
 
                         @Override
                         public void releaseSlot(AssignmentEnd.Reason reason, String failureCause) {
-                            busySlotCount.decrementAndGet();
-                            link.endAssignment(assignmentId, reason, failureCause);
+                            (assignment.getIsOverlapped() ? overlappedJobCount : busySlotCount).decrementAndGet();
+                            link.endAssignment(
+                                    assignmentId,
+                                    reason,
+                                    failureCause,
+                                    requireNonNull(attempts.get(assignmentId)).computeBusyFraction());
                             beginWaitingAttempts();
                         }
 
@@ -148,8 +160,13 @@ public final class ExecutorWorker {
                         }
                     });
             attempts.put(assignmentId, attempt);
-            waitingAttempts.add(attempt);
-            beginWaitingAttempts();
+            if (assignment.getIsOverlapped()) {
+                overlappedJobCount.incrementAndGet();
+                attempt.begin(executorName);
+            } else {
+                waitingAttempts.add(attempt);
+                beginWaitingAttempts();
+            }
         }
 
         @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.VirtualEventLoop;
+import io.mergepool.protocol.Assignment;
 import io.mergepool.protocol.AssignmentEnd.Reason;
 import io.mergepool.protocol.Checkpoint;
 import io.mergepool.protocol.FileKind;
@@ -37,7 +38,13 @@ class AttemptTest {
 
     private Attempt createAttempt(String groupName) {
         return new Attempt(
-                loop, JobDescriptor.newBuilder().setGroupName(groupName).build(), owner, merge, new Attempt.Listener() {
+                loop,
+                Assignment.newBuilder()
+                        .setJob(JobDescriptor.newBuilder().setGroupName(groupName))
+                        .build(),
+                owner,
+                merge,
+                new Attempt.Listener() {
                     @Override
                     public void announceEnd() {
                         announcementCount++;

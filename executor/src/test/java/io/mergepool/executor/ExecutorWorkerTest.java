@@ -28,7 +28,7 @@ class ExecutorWorkerTest {
     private final List<ExecutorUpdate> updates = new ArrayList<>();
     private StreamObserver<ExecutorDirective> directives;
     private final ExecutorWorker worker = new ExecutorWorker(
-            loop, new SplittableRandom(1), List.of(this::openStream), "executor", 2, _ -> owner, merge);
+            loop, new SplittableRandom(1), List.of(this::openStream), "executor", 2, 2, _ -> owner, merge);
 
     @ParameterizedTest
     @CsvSource({"BASE, 500", "DELTA, 20000"})
@@ -72,6 +72,27 @@ class ExecutorWorkerTest {
     }
 
     @Test
+    void beginsOverlappedAssignmentBesideFullSlots() {
+        worker.start();
+        loop.advanceTime(Duration.ZERO);
+        LongStream.rangeClosed(1, 2).forEach(this::assignJob);
+        assignJob(3, /* isOverlapped= */ true);
+        assertThat(worker.getOverlappedJobCount()).isEqualTo(1);
+
+        loop.advanceTime(Duration.ofMillis(100));
+        merge.storeWaits = new MergeRunner.StoreWaits(40_000_000, 30_000_000);
+        merge.result.complete(Checkpoint.newBuilder().setIsComplete(true).build());
+        loop.advanceTime(Duration.ZERO);
+
+        assertThat(worker.getOverlappedJobCount()).isZero();
+        assertThat(worker.getBusySlotCount()).isZero();
+        assertThat(updates)
+                .flatMap(ExecutorUpdate::getEndedAssignmentsList)
+                .map(AssignmentEnd::getBusyFraction)
+                .containsExactly(0.3f, 0.3f, 0.3f);
+    }
+
+    @Test
     void reportsSchedulersDrainWhileMergeDoesNotStop() {
         worker.start();
         loop.advanceTime(Duration.ZERO);
@@ -85,9 +106,14 @@ class ExecutorWorkerTest {
     }
 
     private void assignJob(long assignmentId) {
+        assignJob(assignmentId, /* isOverlapped= */ false);
+    }
+
+    private void assignJob(long assignmentId, boolean isOverlapped) {
         directives.onNext(ExecutorDirective.newBuilder()
                 .addAssignments(Assignment.newBuilder()
                         .setAssignmentId(assignmentId)
+                        .setIsOverlapped(isOverlapped)
                         .setJob(JobDescriptor.newBuilder().setGroupName("default")))
                 .build());
         loop.advanceTime(Duration.ZERO);

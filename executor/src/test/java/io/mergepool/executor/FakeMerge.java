@@ -11,6 +11,7 @@ final class FakeMerge implements MergeRunner, MergeRunner.MergeTask {
     final CompletableFuture<Void> finalUploadStart = new CompletableFuture<>();
     AttemptLease lease;
     boolean isInterrupted;
+    StoreWaits storeWaits = new StoreWaits(0, 0);
 
     @Override
     public MergeTask startMerge(AttemptGrant grant, AttemptLease attemptLease) {
@@ -21,6 +22,11 @@ final class FakeMerge implements MergeRunner, MergeRunner.MergeTask {
     @Override
     public MergeProgress getProgress() {
         return progress;
+    }
+
+    @Override
+    public StoreWaits getStoreWaits() {
+        return storeWaits;
     }
 
     @Override

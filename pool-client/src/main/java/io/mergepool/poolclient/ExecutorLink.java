@@ -33,6 +33,7 @@ public final class ExecutorLink {
 
     private final String executorName;
     private final int slotCount;
+    private final int maxOverlappedJobCount;
     private final Listener listener;
     private final SchedulerLink<ExecutorUpdate, ExecutorDirective> link;
     private final Map<Long, Assignment> assignments = new LinkedHashMap<>();
@@ -47,9 +48,11 @@ public final class ExecutorLink {
             List<SchedulerEndpoint<ExecutorUpdate, ExecutorDirective>> endpoints,
             String executorName,
             int slotCount,
+            int maxOverlappedJobCount,
             Listener listener) {
         this.executorName = executorName;
         this.slotCount = slotCount;
+        this.maxOverlappedJobCount = maxOverlappedJobCount;
         this.listener = listener;
         this.link = new SchedulerLink<>(loop, random, endpoints, HEARTBEAT_INTERVAL, new ExecutorPeer());
     }
@@ -69,13 +72,15 @@ public final class ExecutorLink {
         return link.isConnected();
     }
 
-    public void endAssignment(long assignmentId, AssignmentEnd.Reason reason, String failureCause) {
+    public void endAssignment(
+            long assignmentId, AssignmentEnd.Reason reason, String failureCause, double busyFraction) {
         assignments.remove(assignmentId);
         hasRecentEnd = true;
         link.send(createUpdate()
                 .addEndedAssignments(AssignmentEnd.newBuilder()
                         .setAssignmentId(assignmentId)
                         .setReason(reason)
+                        .setBusyFraction((float) busyFraction)
                         .setFailureCause(failureCause))
                 .build());
     }
@@ -107,6 +112,7 @@ public final class ExecutorLink {
                     .setRegistration(ExecutorRegistration.newBuilder()
                             .setExecutorName(executorName)
                             .setSlotCount(slotCount)
+                            .setMaxOverlappedJobCount(maxOverlappedJobCount)
                             .setLastAssignmentId(lastAssignmentId)
                             .addAllRunningAssignments(assignments.values()))
                     .build();

@@ -31,6 +31,7 @@ import io.mergepool.scheduler.session.PeerSession;
 import io.mergepool.scheduler.session.SessionObserver;
 import io.mergepool.scheduler.share.FairShare;
 import io.mergepool.scheduler.share.Job;
+import io.mergepool.scheduler.share.JobFilter;
 import io.mergepool.scheduler.share.JobRegistry;
 import io.mergepool.scheduler.share.PreemptionRound;
 import io.mergepool.scheduler.share.RecoveryPeriod;
@@ -100,7 +101,8 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
         this.recovery = new RecoveryPeriod(loop.getNanoTime());
         this.admission = new NodeAdmission(loop);
         this.fairShare = new FairShare(config.preemptionDelay(), loop.getNanoTime());
-        this.jobs = new JobRegistry(loop, config.defaultMaxQueuedJobCount(), sessionsWithDirective::add);
+        this.jobs = new JobRegistry(
+                loop, config.defaultMaxQueuedJobCount(), sessionsWithDirective::add, executors::canOverlapJob);
         this.lastTickNanos = loop.getNanoTime();
         this.autoscaler = new Autoscaler(config, lastTickNanos);
     }
@@ -169,6 +171,8 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
                 .setSlotCount(executors.getActiveSlotCount())
                 .setRunningJobCount(
                         tenants.stream().mapToInt(Tenant::getRunningCount).sum())
+                .setHeldSlotCount(
+                        tenants.stream().mapToDouble(Tenant::getHeldSlots).sum())
                 .setQueuedJobCount(
                         tenants.stream().mapToInt(Tenant::getQueuedCount).sum())
                 .setDeferredJobCount(
@@ -188,6 +192,7 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
                         .setPolicy(queue.policy)
                         .setGroupName(queue.groupName)
                         .setRunningJobCount(queue.getRunningCount())
+                        .setHeldSlotCount(queue.getHeldSlots())
                         .setQueuedJobCount(queue.jobs.size())
                         .setDeferredJobCount(queue.deferredJobCount)
                         .setEntitledSlotCount(fairShare.getShare(queue))
@@ -370,14 +375,11 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
         }
         executor.name = name;
         executor.slotCount = registration.getSlotCount();
+        executor.maxOverlappedJobCount = registration.getMaxOverlappedJobCount();
         executor.lastAssignmentId = registration.getLastAssignmentId();
         for (Assignment assignment : registration.getRunningAssignmentsList()) {
             // Its start time is unknown, but it has run through a reconnection and may be preempted at once.
-            jobs.addAssignment(
-                    executor,
-                    assignment.getAssignmentId(),
-                    assignment.getJob(),
-                    loop.getNanoTime() - PreemptionRound.MIN_RUN_NANOS);
+            jobs.addAssignment(executor, assignment, loop.getNanoTime() - PreemptionRound.MIN_RUN_NANOS);
         }
         executors.addExecutor(executor);
         scheduleDispatch();
@@ -425,29 +427,51 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
     }
 
     private void fillFreeSlots() {
+        while (!isClosed && executors.canOverlapJob()) {
+            Tenant tenant = fairShare.selectOverlappingTenant(
+                    jobs.getTenantsWithQueuedJobs(), executors.getFreeSlotCount() - jobs.getOverlappedSlots());
+            if (tenant == null) {
+                break;
+            }
+            assignNextJob(tenant, JobFilter.SHORT);
+        }
+        JobFilter filter = getWholeSlotFilter();
         while (!isClosed && executors.getFreeSlotCount() > 0) {
             Tenant tenant = fairShare.selectTenant(
-                    recovery.filterTenants(jobs.getTenantsWithQueuedJobs(), loop.getNanoTime()),
-                    executors.getFreeSlotCount());
+                    recovery.filterTenants(jobs.getTenantsWithQueuedJobs(), filter, loop.getNanoTime()),
+                    filter,
+                    executors.getFreeSlotCount(),
+                    jobs.getOverlappedSlots());
             if (tenant == null
                     || (!fairShare.isBelowShare(tenant) && executors.getFreeSlotCount() <= countReservedSlots())) {
                 return;
             }
-            Job job = tenant.getNextJob();
-            ExecutorSession executor = executors.selectFreeExecutor(
-                    job.descriptor.getGroupName(), job.avoidedExecutorNames, loop.getNanoTime());
-            long assignmentId = ++executor.lastAssignmentId;
-            executors.updateExecutor(executor, () -> {
-                executor.lastAssignmentSequence = assignmentCount.incrementAndGet();
-                jobs.addAssignment(executor, assignmentId, job.descriptor, loop.getNanoTime());
-            });
-            fairShare.recordAssignment(tenant, loop.getNanoTime());
-            executor.directive.addAssignments(Assignment.newBuilder()
-                    .setAssignmentId(assignmentId)
-                    .setJob(job.descriptor)
-                    .setNodeAddress(job.node.address));
-            sessionsWithDirective.add(executor);
+            assignNextJob(tenant, filter);
         }
+    }
+
+    private JobFilter getWholeSlotFilter() {
+        return executors.canOverlapJob() ? JobFilter.LONG : JobFilter.ALL;
+    }
+
+    private void assignNextJob(Tenant tenant, JobFilter filter) {
+        Job job = tenant.getNextJob(filter);
+        boolean isOverlapped = filter == JobFilter.SHORT;
+        ExecutorSession executor = executors.selectFreeExecutor(
+                isOverlapped, job.descriptor.getGroupName(), job.avoidedExecutorNames, loop.getNanoTime());
+        Assignment assignment = Assignment.newBuilder()
+                .setAssignmentId(++executor.lastAssignmentId)
+                .setJob(job.descriptor)
+                .setNodeAddress(job.node.address)
+                .setIsOverlapped(isOverlapped)
+                .build();
+        executors.updateExecutor(executor, () -> {
+            executor.lastAssignmentSequence = assignmentCount.incrementAndGet();
+            jobs.addAssignment(executor, assignment, loop.getNanoTime());
+        });
+        fairShare.recordAssignment(tenant, loop.getNanoTime());
+        executor.directive.addAssignments(assignment);
+        sessionsWithDirective.add(executor);
     }
 
     /** Returns the free slots that are not lent out, because refused jobs will claim them at their next retry. */
@@ -455,7 +479,7 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
         int slotCount = 0;
         for (Tenant tenant : jobs.getTenantsWithDeferredJobs()) {
             slotCount += Math.clamp(
-                    (long) fairShare.getShareFloor(tenant) - tenant.getRunningCount(), 0, jobs.getQueueLimit(tenant));
+                    (long) (fairShare.getShareFloor(tenant) - tenant.getHeldSlots()), 0, jobs.getQueueLimit(tenant));
         }
         return slotCount;
     }
@@ -495,8 +519,13 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
     }
 
     private void preemptAssignments(long nowNanos) {
-        for (SlotAssignment victim :
-                PreemptionRound.selectVictims(jobs.getTenants(), fairShare, config.preemptionDelay(), nowNanos)) {
+        for (SlotAssignment victim : PreemptionRound.selectVictims(
+                jobs.getTenants(),
+                fairShare,
+                getWholeSlotFilter(),
+                executors.getFreeSlotCount(),
+                config.preemptionDelay(),
+                nowNanos)) {
             victim.executor.directive.addPreemptedAssignmentIds(victim.id);
             sessionsWithDirective.add(victim.executor);
             preemptionCount++;

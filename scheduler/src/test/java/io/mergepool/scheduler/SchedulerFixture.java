@@ -145,10 +145,15 @@ public final class SchedulerFixture {
         final StreamObserver<ExecutorUpdate> updates = connector.connectExecutor(this);
         public boolean isPaused;
         boolean ignoresPreemption;
+        float busyFraction;
         public boolean isClosed;
         boolean isDrainRequested;
 
         public FakeExecutor(String name, int slotCount, JobDescriptor... runningJobs) {
+            this(name, slotCount, 0, runningJobs);
+        }
+
+        FakeExecutor(String name, int slotCount, int maxOverlappedJobCount, JobDescriptor... runningJobs) {
             for (JobDescriptor job : runningJobs) {
                 long assignmentId = assignments.size() + 1L;
                 assignments.put(
@@ -162,6 +167,7 @@ public final class SchedulerFixture {
                     .setRegistration(ExecutorRegistration.newBuilder()
                             .setExecutorName(name)
                             .setSlotCount(slotCount)
+                            .setMaxOverlappedJobCount(maxOverlappedJobCount)
                             .setLastAssignmentId(assignments.size())
                             .addAllRunningAssignments(assignments.values()))
                     .build());
@@ -203,12 +209,13 @@ public final class SchedulerFixture {
             isClosed = true;
         }
 
-        private void endAssignment(long assignmentId, AssignmentEnd.Reason reason) {
+        void endAssignment(long assignmentId, AssignmentEnd.Reason reason) {
             assignments.remove(assignmentId);
             sendUpdate(ExecutorUpdate.newBuilder()
                     .addEndedAssignments(AssignmentEnd.newBuilder()
                             .setAssignmentId(assignmentId)
                             .setReason(reason)
+                            .setBusyFraction(busyFraction)
                             .setFailureCause("AccessDenied")));
         }
 

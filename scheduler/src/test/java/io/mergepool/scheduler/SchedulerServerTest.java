@@ -342,7 +342,7 @@ class SchedulerServerTest {
                 .readTree(getResource("/dashboard/data", secrets.adminToken()).body());
         return data.get("history")
                 .valueStream()
-                .filter(sample -> sample.get("runningJobCount").asInt() == 1)
+                .filter(sample -> sample.get("heldSlotCount").asInt() == 1)
                 .count();
     }
 

@@ -61,6 +61,7 @@ final class SimulatedExecutor {
                 List.of(directives -> cluster.connectScheduler(process, directives, Scheduler::connectExecutor)),
                 name,
                 slotCount,
+                /* maxOverlappedJobCount= */ slotCount,
                 RemoteOwner::new,
                 this::startMerge);
         worker.start();

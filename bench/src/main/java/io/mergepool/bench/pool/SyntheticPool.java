@@ -57,6 +57,7 @@ final class SyntheticPool {
                 network.createExecutorEndpoints(),
                 name,
                 slotCount,
+                4 * slotCount,
                 ownerResolver,
                 runner);
         executors.add(new ExecutorEntry(worker, slotCount, owner.getElapsedSeconds()));

@@ -3,6 +3,7 @@ package io.mergepool.scheduler.autoscale;
 import io.mergepool.scheduler.SchedulerConfig;
 import io.mergepool.scheduler.session.ExecutorSession;
 import io.mergepool.scheduler.share.GroupQueue;
+import io.mergepool.scheduler.share.JobFilter;
 import io.mergepool.scheduler.share.Tenant;
 import java.time.Duration;
 import java.util.Collection;
@@ -51,7 +52,7 @@ public final class Autoscaler {
                 .mapToDouble(tenant -> computeNeededSlots(tenant, nowNanos))
                 .sum();
         // An empty pool needs an executor for any job, however small its estimate.
-        if (executorCount == 0 && tenants.stream().anyMatch(Tenant::canStartJob)) {
+        if (executorCount == 0 && tenants.stream().anyMatch(tenant -> tenant.canStartJob(JobFilter.ALL))) {
             neededSlotCount = Math.max(1, neededSlotCount);
         }
         smoothedSlotCount += (neededSlotCount - smoothedSlotCount) * -Math.expm1(-elapsedSeconds / SMOOTHING_SECONDS);
@@ -114,10 +115,10 @@ public final class Autoscaler {
         double waitingSlotCount = (queue.queuedWorkSeconds + queue.deferredWorkSeconds) / QUEUE_DRAIN_SECONDS;
         // A shard's queued job grows instead of being joined by others, so a short queue can hide a large shortage.
         if (!queue.jobs.isEmpty() && nowNanos - queue.jobs.first().queuedAtNanos >= LONG_WAIT_NANOS) {
-            waitingSlotCount = Math.max(waitingSlotCount, Math.min(queue.jobs.size(), queue.getRunningCount() + 1));
+            waitingSlotCount = Math.max(waitingSlotCount, Math.min(queue.getQueuedSlots(), queue.getHeldSlots() + 1));
         }
         return Math.min(
                 Math.min(queue.getSlotLimit(), queue.getDemand() / TARGET_UTILIZATION),
-                queue.getRunningCount() / TARGET_UTILIZATION + waitingSlotCount);
+                queue.getHeldSlots() / TARGET_UTILIZATION + waitingSlotCount);
     }
 }

@@ -46,14 +46,14 @@ record DashboardData(
             int deferredJobCount,
             long preemptionCount) {}
 
-    record HistoryEntry(long epochMillis, int slotCount, int runningJobCount, int waitingJobCount) {}
+    record HistoryEntry(long epochMillis, int slotCount, double heldSlotCount, int waitingJobCount) {}
 
     record TenantEntry(
             String name,
             String groupName,
             double weight,
             boolean isPaused,
-            int heldSlotCount,
+            double heldSlotCount,
             double entitledSlotCount,
             int waitingJobCount) {}
 
@@ -169,7 +169,7 @@ record DashboardData(
         return new HistoryEntry(
                 sample.epochMillis(),
                 summary.getSlotCount(),
-                summary.getRunningJobCount(),
+                summary.getHeldSlotCount(),
                 summary.getQueuedJobCount() + summary.getDeferredJobCount());
     }
 
@@ -179,7 +179,7 @@ record DashboardData(
                 tenant.getGroupName(),
                 tenant.getPolicy().getWeight(),
                 tenant.getPolicy().getIsCompactionPaused(),
-                tenant.getRunningJobCount(),
+                tenant.getHeldSlotCount(),
                 tenant.getEntitledSlotCount(),
                 tenant.getQueuedJobCount() + tenant.getDeferredJobCount());
     }

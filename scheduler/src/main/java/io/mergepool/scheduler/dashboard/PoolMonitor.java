@@ -43,7 +43,8 @@ public final class PoolMonitor {
         addGauge("executors", "Connected executors that are not draining", PoolSummary::getExecutorCount);
         addGauge("desired_executors", "The pool size for HPA or KEDA to follow", PoolSummary::getDesiredExecutorCount);
         addGauge("slots", "Slots of executors that are not draining", PoolSummary::getSlotCount);
-        addGauge("running_jobs", "Occupied slots", PoolSummary::getRunningJobCount);
+        addGauge("running_jobs", "Assigned jobs", PoolSummary::getRunningJobCount);
+        addGauge("held_slots", "Slots that the running jobs count as", PoolSummary::getHeldSlotCount);
         addGauge("queued_jobs", "Jobs that wait for a slot", PoolSummary::getQueuedJobCount);
         addGauge("deferred_jobs", "Refused jobs that nodes will submit again", PoolSummary::getDeferredJobCount);
         addCounter("assignments", PoolSummary::getAssignmentCount);
@@ -88,6 +89,7 @@ public final class PoolMonitor {
         Tags tags = Tags.of("tenant", status.getPolicy().getTenantName(), "group", status.getGroupName());
         if (tenants.put(tags, status) == null) {
             addTenantGauge(tags, "running_jobs", TenantStatus::getRunningJobCount);
+            addTenantGauge(tags, "held_slots", TenantStatus::getHeldSlotCount);
             addTenantGauge(tags, "waiting_jobs", tenant -> tenant.getQueuedJobCount() + tenant.getDeferredJobCount());
             addTenantGauge(tags, "entitled_slots", TenantStatus::getEntitledSlotCount);
             addTenantGauge(tags, "below_share_seconds", TenantStatus::getSecondsBelowShare);

@@ -17,6 +17,7 @@ public final class ExecutorRegistry {
 
     private final Map<String, ExecutorSession> executorsByName = new LinkedHashMap<>();
     private final NavigableSet<ExecutorSession> executorsWithFreeSlot = new TreeSet<>(ExecutorSession.LOAD_ORDER);
+    private final NavigableSet<ExecutorSession> executorsThatCanOverlap = new TreeSet<>(ExecutorSession.LOAD_ORDER);
     private int freeSlotCount;
     private int activeCount;
     private int activeSlotCount;
@@ -65,12 +66,18 @@ public final class ExecutorRegistry {
         if (executor.countFreeSlots() > 0) {
             executorsWithFreeSlot.add(executor);
         }
+        if (executor.canOverlapJob()) {
+            executorsThatCanOverlap.add(executor);
+        }
         updateTotals(executor, 1);
     }
 
     private void removeFromIndex(ExecutorSession executor) {
         if (executor.countFreeSlots() > 0) {
             executorsWithFreeSlot.remove(executor);
+        }
+        if (executor.canOverlapJob()) {
+            executorsThatCanOverlap.remove(executor);
         }
         updateTotals(executor, -1);
     }
@@ -92,19 +99,25 @@ public final class ExecutorRegistry {
         return freeSlotCount;
     }
 
+    public boolean canOverlapJob() {
+        return !executorsThatCanOverlap.isEmpty();
+    }
+
     /**
-     * Returns the least loaded executor with a free slot, preferring those not failing and not in {@code avoidedNames}. For a
+     * Returns the least loaded executor with room for the job, preferring those not failing and not in {@code avoidedNames}. For a
      * job that has already failed, the failures of groups other than {@code groupLabel} do not count.
      */
-    public ExecutorSession selectFreeExecutor(String groupLabel, Set<String> avoidedNames, long nowNanos) {
-        for (ExecutorSession executor : Iterables.limit(executorsWithFreeSlot, MAX_CANDIDATE_COUNT)) {
+    public ExecutorSession selectFreeExecutor(
+            boolean isOverlapped, String groupLabel, Set<String> avoidedNames, long nowNanos) {
+        NavigableSet<ExecutorSession> candidates = isOverlapped ? executorsThatCanOverlap : executorsWithFreeSlot;
+        for (ExecutorSession executor : Iterables.limit(candidates, MAX_CANDIDATE_COUNT)) {
             boolean isFailing = executor.isFailing(nowNanos)
                     && (avoidedNames.isEmpty() || executor.failureNanosByGroup.containsKey(groupLabel));
             if (!avoidedNames.contains(executor.name) && !isFailing) {
                 return executor;
             }
         }
-        return executorsWithFreeSlot.first();
+        return candidates.first();
     }
 
     public Collection<ExecutorSession> getExecutors() {

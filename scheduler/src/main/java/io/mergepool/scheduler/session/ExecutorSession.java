@@ -15,8 +15,7 @@ import java.util.Map;
 public final class ExecutorSession extends PeerSession<ExecutorDirective> {
     /** Least loaded first, so that merges spread over the machines' cores and network links. */
     public static final Comparator<ExecutorSession> LOAD_ORDER = (left, right) -> {
-        int order =
-                Integer.compare(left.assignments.size() * right.slotCount, right.assignments.size() * left.slotCount);
+        int order = Double.compare(left.heldSlots * right.slotCount, right.heldSlots * left.slotCount);
         if (order == 0) {
             order = Long.compare(left.lastAssignmentSequence, right.lastAssignmentSequence);
         }
@@ -38,6 +37,7 @@ public final class ExecutorSession extends PeerSession<ExecutorDirective> {
     public String name = "";
 
     public int slotCount;
+    public int maxOverlappedJobCount;
     public long lastAssignmentId;
     public boolean isDraining;
     /** The assignments that have isEnding. */
@@ -45,6 +45,9 @@ public final class ExecutorSession extends PeerSession<ExecutorDirective> {
 
     /** Rotates jobs among equally loaded executors, so that a faulty one does not receive every retry. */
     public long lastAssignmentSequence;
+
+    private int overlappedJobCount;
+    private double heldSlots;
 
     /** The latest assignments that all ended as UNREACHABLE. */
     private int unreachableCount;
@@ -60,6 +63,18 @@ public final class ExecutorSession extends PeerSession<ExecutorDirective> {
 
     public ExecutorSession(StreamObserver<ExecutorDirective> directives) {
         super(directives);
+    }
+
+    public void addAssignment(SlotAssignment assignment) {
+        assignments.put(assignment.id, assignment);
+        heldSlots += assignment.slotFraction;
+        overlappedJobCount += assignment.isOverlapped ? 1 : 0;
+    }
+
+    public void removeAssignment(SlotAssignment assignment) {
+        assignments.remove(assignment.id);
+        heldSlots -= assignment.slotFraction;
+        overlappedJobCount -= assignment.isOverlapped ? 1 : 0;
     }
 
     /** @param isOwnFault whether the assignment failed, and its node's jobs do not fail on other executors */
@@ -97,7 +112,13 @@ public final class ExecutorSession extends PeerSession<ExecutorDirective> {
     }
 
     int countFreeSlots() {
-        return isDraining || isSuspended ? 0 : Math.max(0, slotCount - assignments.size() + endingCount);
+        return isDraining || isSuspended
+                ? 0
+                : Math.max(0, slotCount - assignments.size() + overlappedJobCount + endingCount);
+    }
+
+    boolean canOverlapJob() {
+        return !isDraining && !isSuspended && overlappedJobCount < maxOverlappedJobCount;
     }
 
     public ExecutorStatus getStatus() {

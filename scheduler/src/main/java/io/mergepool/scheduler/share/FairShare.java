@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A share is min(demand, weight * slotsPerWeight). Every tenant first receives the floor of its share. The remaining
  * slots go to the tenants with the highest lag, which time-shares the fractional parts.
+ *
+ * <p>An overlapped job counts as a part of a slot. It starts at once while its tenant's overlapped jobs fit in the share, even
+ * if the pool then holds more than its slots. Tenants above their share repay that: they start no long job, and are preempted
+ * if the excess lasts.
  */
 public final class FairShare {
     private static final double ROUNDING_TOLERANCE = 1e-9;
@@ -33,6 +37,10 @@ public final class FairShare {
     private static final double HEADROOM_SMOOTHING_SECONDS = 1;
     private static final Duration HEADROOM_WINDOW = Duration.ofSeconds(10);
 
+    private static final double OVERLAP_SMOOTHING_SECONDS = 5;
+    /** A moving average never reaches its input. A long job starts only with twice this margin, so that it is not preempted at once. */
+    private static final double EXCESS_TOLERANCE_SLOTS = 0.125;
+
     /** The inverse of the lowest recent slotsPerWeight. */
     private final SlidingMaximum recentWeightPerSlot;
 
@@ -40,6 +48,9 @@ public final class FairShare {
 
     /** The jobs that tenants without a backlog started in about the last second. Without them, no headroom is needed. */
     private double recentArrivalCount;
+
+    /** A moving average of the slots that all overlapped jobs count as. */
+    private double smoothedOverlappedSlots;
 
     private int maxHeadroomSlotCount;
     private final double maxShortfallSeconds;
@@ -64,16 +75,57 @@ public final class FairShare {
         recentArrivalCount *= Math.exp(-elapsedSeconds / HEADROOM_SMOOTHING_SECONDS);
         maxHeadroomSlotCount = (int) Math.min(MAX_HEADROOM_FRACTION * slotCount, recentArrivalCount);
         double decayFactor = Math.exp(-elapsedSeconds / LAG_DECAY_SECONDS);
+        double overlappedSlots = 0;
         for (Tenant tenant : tenants) {
-            tenant.queues.forEach(queue -> queue.usedSlotSeconds += queue.getRunningCount() * elapsedSeconds);
+            overlappedSlots += tenant.getOverlappedSlots();
+            tenant.queues.forEach(queue -> queue.usedSlotSeconds += queue.getHeldSlots() * elapsedSeconds);
             tenant.lagSlotSeconds = Math.clamp(
-                    tenant.lagSlotSeconds * decayFactor
-                            + (getShare(tenant) - tenant.getRunningCount()) * elapsedSeconds,
+                    tenant.lagSlotSeconds * decayFactor + (getShare(tenant) - tenant.getHeldSlots()) * elapsedSeconds,
                     MIN_LAG_SLOT_SECONDS,
                     MAX_LAG_SLOT_SECONDS);
             updateShortfall(tenant, elapsedSeconds);
             recordService(tenant, nowNanos);
         }
+        smoothedOverlappedSlots +=
+                (overlappedSlots - smoothedOverlappedSlots) * -Math.expm1(-elapsedSeconds / OVERLAP_SMOOTHING_SECONDS);
+    }
+
+    /** Returns how many long jobs the pool has been running beyond what its overlapped jobs leave. */
+    int countExcessJobs(int freeSlotCount) {
+        return (int) Math.max(0, smoothedOverlappedSlots - freeSlotCount + EXCESS_TOLERANCE_SLOTS);
+    }
+
+    /**
+     * Returns the tenant whose short job starts next, or null if none may.
+     *
+     * @param idleSlots the free slots, less those that overlapped jobs count as
+     */
+    @Nullable
+    public Tenant selectOverlappingTenant(Collection<Tenant> candidates, double idleSlots) {
+        Tenant bestTenant = null;
+        double bestLoad = 0;
+        for (Tenant tenant : candidates) {
+            if (tenant.canStartJob(JobFilter.SHORT) && canOverlapJob(tenant, idleSlots)) {
+                double load = tenant.getOverlappedSlots() / tenant.getWeight();
+                if (bestTenant == null
+                        || load < bestLoad
+                        || (load == bestLoad && tenant.lagSlotSeconds > bestTenant.lagSlotSeconds)) {
+                    bestTenant = tenant;
+                    bestLoad = load;
+                }
+            }
+        }
+        return bestTenant;
+    }
+
+    /** The tenant's running long jobs do not count, so that they cannot delay its short ones. Its lag rounds the share. */
+    private boolean canOverlapJob(Tenant tenant, double idleSlots) {
+        double jobSlots = tenant.getNextJob(JobFilter.SHORT).queue.getShortJobSlots();
+        double overlappedSlots = tenant.getOverlappedSlots();
+        double unusedShare = getShare(tenant) - overlappedSlots;
+        int claimedSlotCount = tenant.countClaimedSlots();
+        return claimedSlotCount + jobSlots <= Math.max(idleSlots, unusedShare) + ROUNDING_TOLERANCE
+                || (tenant.lagSlotSeconds >= 0 && (overlappedSlots == 0 || claimedSlotCount < unusedShare));
     }
 
     /** Returns the time that {@code tenant} can still wait before its short waits add up to the preemption delay. */
@@ -87,9 +139,9 @@ public final class FairShare {
     }
 
     private void updateShortfall(Tenant tenant, double elapsedSeconds) {
-        int runningCount = tenant.getRunningCount();
-        double waitingFraction = runningCount < getShareFloor(tenant) ? 1 : 0;
-        double toleratedFraction = runningCount > 0 ? TOLERATED_SHORTFALL_FRACTION : 0;
+        double heldSlots = tenant.getHeldSlots();
+        double waitingFraction = heldSlots < getShareFloor(tenant) ? 1 : 0;
+        double toleratedFraction = heldSlots > 0 ? TOLERATED_SHORTFALL_FRACTION : 0;
         tenant.shortfallSeconds = Math.clamp(
                 tenant.shortfallSeconds + (waitingFraction - toleratedFraction) * elapsedSeconds,
                 0,
@@ -106,8 +158,8 @@ public final class FairShare {
 
     /** Restarts the preemption delays of a tenant that is not waiting for its share. */
     private void recordService(Tenant tenant, long nowNanos) {
-        boolean isWaiting = tenant.getRunningCount() < tenant.getDemand();
-        if (!isWaiting || tenant.getRunningCount() >= getShareFloor(tenant)) {
+        boolean isWaiting = tenant.getHeldSlots() < tenant.getDemand();
+        if (!isWaiting || tenant.getHeldSlots() >= getShareFloor(tenant)) {
             tenant.floorMetAtNanos = nowNanos;
         }
         if (!isWaiting || !isBelowShare(tenant)) {
@@ -131,21 +183,30 @@ public final class FairShare {
     }
 
     public boolean isBelowShare(Tenant tenant) {
-        return tenant.getRunningCount() < getShare(tenant) - ROUNDING_TOLERANCE;
+        return tenant.getHeldSlots() < getShare(tenant) - ROUNDING_TOLERANCE;
     }
 
-    /** Returns the tenant that receives the next free slot, or null if none can start a job. */
+    /**
+     * Returns the tenant that receives the next free slot, or null if none can start a job.
+     *
+     * @param overlappedSlots the slots that all overlapped jobs count as
+     */
     @Nullable
-    public Tenant selectTenant(Collection<Tenant> candidates, int freeSlotCount) {
+    public Tenant selectTenant(
+            Collection<Tenant> candidates, JobFilter filter, int freeSlotCount, double overlappedSlots) {
+        boolean isPoolFull =
+                Math.max(overlappedSlots, smoothedOverlappedSlots) + 2 * EXCESS_TOLERANCE_SLOTS > freeSlotCount;
         Tenant bestTenant = null;
         int bestRank = Integer.MAX_VALUE;
         double bestLoad = 0;
         for (Tenant tenant : candidates) {
-            if (!tenant.canStartJob() || (freeSlotCount <= maxHeadroomSlotCount && mustLeaveHeadroom(tenant))) {
+            if (!tenant.canStartJob(filter)
+                    || (isPoolFull && (!isBelowShare(tenant) || tenant.lagSlotSeconds < 0))
+                    || (freeSlotCount <= maxHeadroomSlotCount && mustLeaveHeadroom(tenant))) {
                 continue;
             }
             // Rank 0 is below the floor, rank 1 is below a fractional share, and rank 2 borrows an idle slot.
-            int rank = tenant.getRunningCount() < getShareFloor(tenant) ? 0 : isBelowShare(tenant) ? 1 : 2;
+            int rank = tenant.getHeldSlots() < getShareFloor(tenant) ? 0 : isBelowShare(tenant) ? 1 : 2;
             double load = computeLoad(tenant, rank);
             if (bestTenant == null
                     || rank < bestRank
@@ -164,9 +225,9 @@ public final class FairShare {
     private double computeLoad(Tenant tenant, int rank) {
         if (rank == 0 && Double.isFinite(slotsPerWeight)) {
             // The largest deficit goes first, so that a brief shortage does not fall on the largest tenant alone.
-            return tenant.getRunningCount() - getShareFloor(tenant);
+            return tenant.getHeldSlots() - getShareFloor(tenant);
         }
-        return rank == 1 ? 0 : tenant.getRunningCount() / tenant.getWeight();
+        return rank == 1 ? 0 : tenant.getHeldSlots() / tenant.getWeight();
     }
 
     /**
@@ -175,7 +236,7 @@ public final class FairShare {
      */
     private boolean mustLeaveHeadroom(Tenant tenant) {
         double recentMinShare = tenant.getWeight() / recentWeightPerSlot.getMaximum();
-        return tenant.getRunningCount() >= Math.max(recentMinShare, (1 - MAX_HEADROOM_FRACTION) * getShare(tenant));
+        return tenant.getHeldSlots() >= Math.max(recentMinShare, (1 - MAX_HEADROOM_FRACTION) * getShare(tenant));
     }
 
     /** Progressive filling. Returns infinity if {@code slotCount} covers all demand. */

@@ -3,6 +3,7 @@ package io.mergepool.scheduler.share;
 import com.google.common.collect.Sets;
 import io.mergepool.common.Backoff;
 import io.mergepool.common.EventLoop;
+import io.mergepool.protocol.Assignment;
 import io.mergepool.protocol.AssignmentEnd;
 import io.mergepool.protocol.DeferredDemand;
 import io.mergepool.protocol.JobDescriptor;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,7 @@ public final class JobRegistry {
     private final EventLoop loop;
     private final int defaultMaxQueuedJobCount;
     private final Consumer<NodeSession> refusalListener;
+    private final BooleanSupplier canPoolOverlapJob;
 
     private final Map<TenantKey, Tenant> tenants = new LinkedHashMap<>();
     private final Map<QueueKey, GroupQueue> queues = new LinkedHashMap<>();
@@ -52,6 +55,7 @@ public final class JobRegistry {
     private final Map<String, SlotAssignment> latestAssignmentsByJobId = new HashMap<>();
     private long nextSequence;
     private int queuedJobCount;
+    private double overlappedSlots;
     private long refusalCount;
     private int failingJobCount;
     private String failureCause = "";
@@ -61,7 +65,12 @@ public final class JobRegistry {
     private record QueueKey(TenantKey tenant, String groupName) {}
 
     /** @param refusalListener called after a job id is added to a node's refusedJobIds */
-    public JobRegistry(EventLoop loop, int defaultMaxQueuedJobCount, Consumer<NodeSession> refusalListener) {
+    public JobRegistry(
+            EventLoop loop,
+            int defaultMaxQueuedJobCount,
+            Consumer<NodeSession> refusalListener,
+            BooleanSupplier canPoolOverlapJob) {
+        this.canPoolOverlapJob = canPoolOverlapJob;
         this.loop = loop;
         this.defaultMaxQueuedJobCount = defaultMaxQueuedJobCount;
         this.refusalListener = refusalListener;
@@ -89,6 +98,11 @@ public final class JobRegistry {
 
     public Collection<Tenant> getTenantsWithDeferredJobs() {
         return tenantsWithDeferredJobs;
+    }
+
+    /** Returns the slots that all overlapped jobs count as. */
+    public double getOverlappedSlots() {
+        return overlappedSlots;
     }
 
     public long getRefusalCount() {
@@ -192,13 +206,15 @@ public final class JobRegistry {
         }
     }
 
-    /** Records that {@code executor} runs {@code descriptor}, whether newly assigned or registered after a failover. */
-    public void addAssignment(
-            ExecutorSession executor, long assignmentId, JobDescriptor descriptor, long startedAtNanos) {
+    /** Records that {@code executor} runs {@code message}, whether newly assigned or registered after a failover. */
+    public void addAssignment(ExecutorSession executor, Assignment message, long startedAtNanos) {
+        JobDescriptor descriptor = message.getJob();
         GroupQueue queue = getQueue(descriptor);
-        SlotAssignment assignment = new SlotAssignment(assignmentId, executor, queue, descriptor, startedAtNanos);
-        executor.assignments.put(assignmentId, assignment);
-        queue.assignments.add(assignment);
+        SlotAssignment assignment = new SlotAssignment(
+                message.getAssignmentId(), executor, queue, descriptor, message.getIsOverlapped(), startedAtNanos);
+        executor.addAssignment(assignment);
+        queue.addAssignment(assignment);
+        overlappedSlots += assignment.isOverlapped ? assignment.slotFraction : 0;
         Job job = jobs.get(descriptor.getJobId());
         if (job == null) {
             latestAssignmentsByJobId.put(descriptor.getJobId(), assignment);
@@ -214,8 +230,8 @@ public final class JobRegistry {
     private static void attachAssignment(Job job, SlotAssignment assignment) {
         job.assignment = assignment;
         if (assignment.queue != job.queue) {
-            if (assignment.queue.assignments.remove(assignment)) {
-                job.queue.assignments.add(assignment);
+            if (assignment.queue.removeAssignment(assignment)) {
+                job.queue.addAssignment(assignment);
             }
             if (assignment.queue.stoppingAssignments.remove(assignment)) {
                 job.queue.stoppingAssignments.add(assignment);
@@ -228,15 +244,21 @@ public final class JobRegistry {
     /** Frees the slot of {@code assignment} early, unless a successor could take its group past the slot limit. */
     public void markEnding(SlotAssignment assignment) {
         GroupQueue queue = assignment.queue;
-        if (!assignment.isEnding && !assignment.isPreempted && queue.getSlotLimit() == Integer.MAX_VALUE) {
+        if (!assignment.isOverlapped
+                && !assignment.isEnding
+                && !assignment.isPreempted
+                && queue.getSlotLimit() == Integer.MAX_VALUE) {
             assignment.isEnding = true;
             assignment.executor.endingCount++;
-            queue.assignments.remove(assignment);
+            queue.removeAssignment(assignment);
         }
     }
 
     /** Returns whether the job has failed, and no other executor fails the jobs of its node. */
     public boolean endAssignment(SlotAssignment assignment, AssignmentEnd end) {
+        if (assignment.isOverlapped && end.getBusyFraction() > 0) {
+            assignment.queue.recordBusyFraction(end.getBusyFraction());
+        }
         Job job = removeAssignment(assignment);
         if (job == null) {
             return false;
@@ -282,7 +304,7 @@ public final class JobRegistry {
         TenantKey tenantKey = new TenantKey(tenantName, deploymentId.isEmpty() ? groupName : deploymentId);
         return queues.computeIfAbsent(new QueueKey(tenantKey, groupName), _ -> {
             Tenant tenant = tenants.computeIfAbsent(tenantKey, _ -> new Tenant(loop.getNanoTime()));
-            GroupQueue queue = new GroupQueue(tenant, tenantName, groupName);
+            GroupQueue queue = new GroupQueue(tenant, tenantName, groupName, canPoolOverlapJob);
             tenant.queues.add(queue);
             return queue;
         });
@@ -350,9 +372,10 @@ public final class JobRegistry {
 
     /** Returns the job that {@code assignment} was running, or null if that job has been replaced or removed. */
     private @Nullable Job removeAssignment(SlotAssignment assignment) {
-        assignment.executor.assignments.remove(assignment.id);
+        assignment.executor.removeAssignment(assignment);
+        overlappedSlots -= assignment.isOverlapped ? assignment.slotFraction : 0;
         assignment.executor.endingCount -= assignment.isEnding ? 1 : 0;
-        assignment.queue.assignments.remove(assignment);
+        assignment.queue.removeAssignment(assignment);
         assignment.queue.stoppingAssignments.remove(assignment);
         latestAssignmentsByJobId.remove(assignment.descriptor.getJobId(), assignment);
         Job job = jobs.get(assignment.descriptor.getJobId());
@@ -381,7 +404,7 @@ public final class JobRegistry {
     }
 
     private void insertIntoQueue(Job job) {
-        job.queue.jobs.add(job);
+        job.queue.addJob(job);
         job.queue.queuedWorkSeconds += job.descriptor.getEstimatedWorkSeconds();
         tenantsWithQueuedJobs.add(job.queue.tenant);
         queuedJobCount++;
@@ -389,7 +412,7 @@ public final class JobRegistry {
 
     /** Returns whether the job was queued. */
     private boolean dequeueJob(Job job) {
-        if (!job.queue.jobs.remove(job)) {
+        if (!job.queue.removeJob(job)) {
             return false;
         }
         queuedJobCount--;

@@ -47,6 +47,9 @@ public final class PreemptionRound {
 
     private final Collection<Tenant> tenants;
     private final FairShare fairShare;
+    /** The jobs that wait for a whole slot. */
+    private final JobFilter filter;
+
     private final Duration preemptionDelay;
     private final long nowNanos;
     private final Map<Tenant, Deque<SlotAssignment>> candidatesByTenant = new HashMap<>();
@@ -55,20 +58,31 @@ public final class PreemptionRound {
     /** Slots that earlier preemptions will free and that no waiting tenant has been matched with. */
     private int pendingSlotCount;
 
-    private PreemptionRound(Collection<Tenant> tenants, FairShare fairShare, Duration preemptionDelay, long nowNanos) {
+    private PreemptionRound(
+            Collection<Tenant> tenants,
+            FairShare fairShare,
+            JobFilter filter,
+            Duration preemptionDelay,
+            long nowNanos) {
         this.tenants = tenants;
         this.fairShare = fairShare;
+        this.filter = filter;
         this.preemptionDelay = preemptionDelay;
         this.nowNanos = nowNanos;
     }
 
     /** Marks the selected assignments as preempted and returns them. Call it only after filling the free slots. */
     public static List<SlotAssignment> selectVictims(
-            Collection<Tenant> tenants, FairShare fairShare, Duration preemptionDelay, long nowNanos) {
-        PreemptionRound round = new PreemptionRound(tenants, fairShare, preemptionDelay, nowNanos);
+            Collection<Tenant> tenants,
+            FairShare fairShare,
+            JobFilter filter,
+            int freeSlotCount,
+            Duration preemptionDelay,
+            long nowNanos) {
+        PreemptionRound round = new PreemptionRound(tenants, fairShare, filter, preemptionDelay, nowNanos);
         round.enforceSlotLimits();
         round.countPendingSlots();
-        round.restoreShareFloors();
+        round.restoreShareFloors(fairShare.countExcessJobs(freeSlotCount));
         round.rotateSharedSlots();
         round.promoteUrgentJobs();
         return round.victims;
@@ -77,9 +91,12 @@ public final class PreemptionRound {
     private void enforceSlotLimits() {
         for (Tenant tenant : tenants) {
             for (GroupQueue queue : tenant.queues) {
-                int excessCount = queue.getRetainedCount() - queue.getSlotLimit();
-                if (excessCount > 0) {
-                    listCandidates(List.of(queue)).stream().limit(excessCount).forEach(this::preemptAssignment);
+                if (queue.getRetainedSlots() > queue.getSlotLimit()) {
+                    Deque<SlotAssignment> candidates =
+                            sortVictims(queue.assignments.stream().filter(this::isPreemptible));
+                    while (queue.getRetainedSlots() > queue.getSlotLimit() && !candidates.isEmpty()) {
+                        preemptAssignment(candidates.removeFirst());
+                    }
                 }
             }
         }
@@ -90,18 +107,22 @@ public final class PreemptionRound {
             for (GroupQueue queue : tenant.queues) {
                 queue.stoppingAssignments.removeIf(
                         assignment -> nowNanos - assignment.preemptedAtNanos >= CHECKPOINT_TIMEOUT_NANOS);
-                pendingSlotCount += queue.stoppingAssignments.size();
+                for (SlotAssignment assignment : queue.stoppingAssignments) {
+                    pendingSlotCount += assignment.isOverlapped ? 0 : 1;
+                }
             }
         }
     }
 
-    /** Takes slots from the tenants furthest above their shares. */
-    private void restoreShareFloors() {
-        int missingSlotCount = 0;
+    /** Takes slots from the tenants furthest above their shares, for waiting tenants and for overlapped jobs. */
+    private void restoreShareFloors(int excessJobCount) {
+        int missingSlotCount = excessJobCount;
         for (Tenant tenant : tenants) {
             if (hasWaited(tenant, tenant.floorMetAtNanos) || hasWaitedRepeatedly(tenant)) {
                 missingSlotCount += Math.clamp(
-                        fairShare.getShareFloor(tenant) - (long) tenant.getRunningCount(), 0, tenant.getQueuedCount());
+                        fairShare.getShareFloor(tenant) - (long) tenant.getHeldSlots(),
+                        0,
+                        tenant.countQueuedJobs(filter));
             }
         }
         int victimCount = missingSlotCount - claimPendingSlots(missingSlotCount);
@@ -109,7 +130,7 @@ public final class PreemptionRound {
             return;
         }
         PriorityQueue<Tenant> donors = new PriorityQueue<>(
-                Comparator.comparingDouble(tenant -> fairShare.getShare(tenant) - tenant.getRetainedCount()));
+                Comparator.comparingDouble(tenant -> fairShare.getShare(tenant) - tenant.getRetainedSlots()));
         tenants.stream().filter(this::canDonateSlot).forEach(donors::add);
         for (; victimCount > 0 && !donors.isEmpty(); victimCount--) {
             Tenant donor = donors.remove();
@@ -124,8 +145,8 @@ public final class PreemptionRound {
     private void rotateSharedSlots() {
         List<Tenant> recipients = tenants.stream()
                 .filter(tenant -> hasWaited(tenant, tenant.shareMetAtNanos)
-                        && tenant.getRunningCount() == fairShare.getShareFloor(tenant)
-                        && tenant.getRunningCount() < SUFFICIENT_SHARE_FRACTION * fairShare.getShare(tenant))
+                        && tenant.getHeldSlots() >= fairShare.getShareFloor(tenant)
+                        && tenant.getHeldSlots() < SUFFICIENT_SHARE_FRACTION * fairShare.getShare(tenant))
                 .sorted(Comparator.comparingDouble(tenant -> -tenant.lagSlotSeconds))
                 .toList();
         int firstIndex = claimPendingSlots(recipients.size());
@@ -149,9 +170,9 @@ public final class PreemptionRound {
     /** Preempts within a tenant, one batch at a time. A group at its slot limit can use only a slot that it holds. */
     private void promoteUrgentJobs() {
         for (Tenant tenant : tenants) {
-            if (tenant.getRetainedCount() == tenant.getRunningCount()) {
+            if (tenant.getRetainedSlots() == tenant.getHeldSlots()) {
                 for (GroupQueue queue : tenant.queues) {
-                    promoteUrgentJobs(queue, queue.canStartJob() ? tenant.queues : List.of(queue));
+                    promoteUrgentJobs(queue, queue.canStartJob(JobFilter.ALL) ? tenant.queues : List.of(queue));
                 }
             }
         }
@@ -180,7 +201,7 @@ public final class PreemptionRound {
     }
 
     private boolean hasWaited(Tenant tenant, long sinceNanos) {
-        return tenant.canStartJob() && nowNanos - sinceNanos >= getDelayNanos(tenant.getNextJob());
+        return tenant.canStartJob(filter) && nowNanos - sinceNanos >= getDelayNanos(tenant.getNextJob(filter));
     }
 
     /**
@@ -188,7 +209,7 @@ public final class PreemptionRound {
      * No single wait reaches the delay, so the waits are added up.
      */
     private boolean hasWaitedRepeatedly(Tenant tenant) {
-        return tenant.canStartJob()
+        return tenant.canStartJob(filter)
                 && fairShare.getRemainingToleranceSeconds(tenant) <= 0
                 && nowNanos - tenant.floorMetAtNanos >= MIN_WAIT_NANOS;
     }
@@ -199,7 +220,7 @@ public final class PreemptionRound {
     }
 
     private boolean canDonateSlot(Tenant tenant) {
-        return tenant.getRetainedCount() > fairShare.getShareFloor(tenant) && hasCandidate(tenant);
+        return tenant.getRetainedSlots() - 1 >= fairShare.getShareFloor(tenant) && hasCandidate(tenant);
     }
 
     private boolean hasCandidate(Tenant tenant) {
@@ -207,15 +228,18 @@ public final class PreemptionRound {
     }
 
     private Deque<SlotAssignment> getCandidates(Tenant tenant) {
-        return candidatesByTenant.computeIfAbsent(tenant, _ -> listCandidates(tenant.queues));
+        return candidatesByTenant.computeIfAbsent(tenant, _ -> sortVictims(streamPreemptible(tenant.queues)));
     }
 
-    private Deque<SlotAssignment> listCandidates(List<GroupQueue> queues) {
-        return streamPreemptible(queues).sorted(VICTIM_ORDER).collect(Collectors.toCollection(ArrayDeque::new));
+    private static Deque<SlotAssignment> sortVictims(Stream<SlotAssignment> candidates) {
+        return candidates.sorted(VICTIM_ORDER).collect(Collectors.toCollection(ArrayDeque::new));
     }
 
+    /** Returns the assignments whose preemption would free a whole slot. */
     private Stream<SlotAssignment> streamPreemptible(List<GroupQueue> queues) {
-        return queues.stream().flatMap(queue -> queue.assignments.stream()).filter(this::isPreemptible);
+        return queues.stream()
+                .flatMap(queue -> queue.assignments.stream())
+                .filter(assignment -> !assignment.isOverlapped && isPreemptible(assignment));
     }
 
     private boolean isPreemptible(SlotAssignment assignment) {

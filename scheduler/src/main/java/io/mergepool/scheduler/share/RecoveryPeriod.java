@@ -39,12 +39,12 @@ public final class RecoveryPeriod {
     }
 
     /** Returns those of {@code tenants}, which all have a queued job, whose next job may start. */
-    public Collection<Tenant> filterTenants(Collection<Tenant> tenants, long nowNanos) {
+    public Collection<Tenant> filterTenants(Collection<Tenant> tenants, JobFilter filter, long nowNanos) {
         return isRunning(nowNanos)
                 ? Collections2.filter(
                         tenants,
-                        tenant -> tenant.canStartJob()
-                                && tenant.getNextJob().descriptor.getEstimatedWorkSeconds() <= MAX_JOB_SECONDS)
+                        tenant -> tenant.canStartJob(filter)
+                                && tenant.getNextJob(filter).descriptor.getEstimatedWorkSeconds() <= MAX_JOB_SECONDS)
                 : tenants;
     }
 }

@@ -3,10 +3,15 @@ package io.mergepool.scheduler.share;
 import io.mergepool.protocol.JobDescriptor;
 import io.mergepool.scheduler.session.ExecutorSession;
 
-/** An occupied slot. It outlives its job if the node withdraws the job or disconnects. */
+/** An occupied slot, or part of one. It outlives its job if the node withdraws the job or disconnects. */
 public final class SlotAssignment {
     public final long id;
     public final ExecutorSession executor;
+    /** It runs beside the jobs in its executor's slots. */
+    public final boolean isOverlapped;
+    /** What it counts as in the shares: 1 unless it is overlapped. */
+    public final double slotFraction;
+
     final long startedAtNanos;
 
     GroupQueue queue;
@@ -17,7 +22,15 @@ public final class SlotAssignment {
     boolean isPreempted;
     long preemptedAtNanos;
 
-    SlotAssignment(long id, ExecutorSession executor, GroupQueue queue, JobDescriptor descriptor, long startedAtNanos) {
+    SlotAssignment(
+            long id,
+            ExecutorSession executor,
+            GroupQueue queue,
+            JobDescriptor descriptor,
+            boolean isOverlapped,
+            long startedAtNanos) {
+        this.isOverlapped = isOverlapped;
+        this.slotFraction = isOverlapped ? queue.getShortJobSlots() : 1;
         this.id = id;
         this.executor = executor;
         this.queue = queue;

@@ -3,7 +3,9 @@ package io.mergepool.scheduler.share;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A tenant's share and service history in the region. It has a queue in each of its node groups. */
 public final class Tenant {
@@ -39,9 +41,26 @@ public final class Tenant {
         return sumCounts(GroupQueue::getRunningCount);
     }
 
+    public double getHeldSlots() {
+        return sumSlots(GroupQueue::getHeldSlots);
+    }
+
+    double getOverlappedSlots() {
+        return sumSlots(GroupQueue::getOverlappedSlots);
+    }
+
     /** Returns the slots that the tenant will hold once its preempted jobs have stopped. */
-    int getRetainedCount() {
-        return sumCounts(GroupQueue::getRetainedCount);
+    double getRetainedSlots() {
+        return sumSlots(GroupQueue::getRetainedSlots);
+    }
+
+    /** See {@link GroupQueue#countClaimedSlots}. */
+    int countClaimedSlots() {
+        return Math.min(1, sumCounts(GroupQueue::countClaimedSlots));
+    }
+
+    int countQueuedJobs(JobFilter filter) {
+        return sumCounts(queue -> queue.getJobs(filter).size());
     }
 
     public int getQueuedCount() {
@@ -53,23 +72,36 @@ public final class Tenant {
     }
 
     /** Returns the slots that the tenant could use. */
-    public int getDemand() {
-        return sumCounts(GroupQueue::getDemand);
+    public double getDemand() {
+        return sumSlots(GroupQueue::getDemand);
     }
 
-    public boolean canStartJob() {
-        return sumCounts(queue -> queue.canStartJob() ? 1 : 0) > 0;
+    public boolean canStartJob(JobFilter filter) {
+        return findNextJob(filter) != null;
     }
 
     /** Returns the most urgent job of the groups that are below their slot limit. Requires {@link #canStartJob}. */
-    public Job getNextJob() {
+    public Job getNextJob(JobFilter filter) {
+        return Objects.requireNonNull(findNextJob(filter));
+    }
+
+    private @Nullable Job findNextJob(JobFilter filter) {
         Job next = null;
         for (GroupQueue queue : queues) {
-            if (queue.canStartJob() && (next == null || Job.QUEUE_ORDER.compare(queue.jobs.first(), next) < 0)) {
-                next = queue.jobs.first();
+            if (queue.canStartJob(filter)) {
+                Job job = queue.getJobs(filter).first();
+                next = next == null || Job.QUEUE_ORDER.compare(job, next) < 0 ? job : next;
             }
         }
-        return Objects.requireNonNull(next);
+        return next;
+    }
+
+    private double sumSlots(ToDoubleFunction<GroupQueue> getSlots) {
+        double slots = 0;
+        for (GroupQueue queue : queues) {
+            slots += getSlots.applyAsDouble(queue);
+        }
+        return slots;
     }
 
     private int sumCounts(ToIntFunction<GroupQueue> getCount) {

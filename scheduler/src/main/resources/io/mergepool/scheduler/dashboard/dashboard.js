@@ -164,7 +164,7 @@ function renderData(data) {
   document.getElementById("scheduler-name").textContent = data.schedulerName;
   document.getElementById("warnings").replaceChildren(...data.warnings.map((text) => createElement("li", "", text)));
   renderSummary(data.summary);
-  renderChart("pool-chart", data.history, [["capacity", "slotCount"], ["used", "runningJobCount"]]);
+  renderChart("pool-chart", data.history, [["capacity", "slotCount"], ["used", "heldSlotCount"]]);
   renderChart("queue-chart", data.history, [["waiting", "waitingJobCount"]]);
   renderTenants(data.tenants);
   renderNodes(data.nodes);

@@ -99,6 +99,10 @@ public final class JobDirectory {
         delayMillis = Math.round(delay.getJobSeconds() * 1000);
     }
 
+    boolean hasDelayedJobs() {
+        return delayedJobCount > 0;
+    }
+
     /** Returns the minimum duration of the next first attempt. */
     long takeDelayMillis() {
         if (delayedJobCount == 0) {

@@ -172,9 +172,15 @@ public final class MergePlanner {
     }
 
     /** Lets {@code job} grow one last time and returns its specification. */
-    MergeSpecification fixInputs(MergeJob job) {
+    MergeSpecification fixInputs(MergeJob job, boolean mustStayShort) {
         if (job.isDeltaMerge()) {
-            job.inputs = createPolicy().extendDeltaMerge(captureState(), job.inputs);
+            List<FileMetadata> extendedInputs = createPolicy().extendDeltaMerge(captureState(), job.inputs);
+            job.inputs = mustStayShort
+                    ? ShortJobLimit.truncateExtension(
+                            job.inputs,
+                            extendedInputs,
+                            shard.getSchema().columns().size())
+                    : extendedInputs;
             long rowCount = KeyRanges.sumRows(KeyRanges.selectFiles(job.inputs, FileKind.DELTA));
             deltaMergeRowCount = deltaMergeRowCount == 0 ? rowCount : (3 * deltaMergeRowCount + rowCount) / 4;
         }

@@ -194,12 +194,20 @@ public final class ShardJobs {
                 .setInputRowCount(KeyRanges.sumRows(job.inputs))
                 .setInputBytes(inputBytes)
                 .setEstimatedWorkSeconds(JOB_OVERHEAD_SECONDS + inputBytes / MERGED_BYTES_PER_SECOND)
+                .setIsShort(isShort(job))
                 .build();
         job.submissionNanos = context.loop.getNanoTime();
         if (!descriptor.equals(job.descriptor)) {
             job.descriptor = descriptor;
             context.environment.jobQueue().submitJob(descriptor);
         }
+    }
+
+    /** A job that fault injection may prolong is not short. */
+    private boolean isShort(MergeJob job) {
+        return !directory.hasDelayedJobs()
+                && ShortJobLimit.areWithinLimit(
+                        job.inputs, shard.getSchema().columns().size());
     }
 
     AttemptGrant beginAttempt(BeginAttemptRequest request) {
@@ -217,9 +225,13 @@ public final class ShardJobs {
             removeJob(job);
             throw new MergepoolException(ErrorCode.FENCED, "A flush is replacing the inputs of job " + job.id);
         }
+        if (request.getIsOverlapped() && !isShort(job)) {
+            queueJob(job);
+            throw new MergepoolException(ErrorCode.FENCED, "Job %s is no longer short".formatted(job.id));
+        }
         AttemptGrant.Builder grant = AttemptGrant.newBuilder();
         if (job.specification == null) {
-            job.specification = planner.fixInputs(job);
+            job.specification = planner.fixInputs(job, request.getIsOverlapped());
             grant.setMinimumDurationMillis(directory.takeDelayMillis());
         }
         AttemptToken token = AttemptToken.newBuilder()

@@ -1,0 +1,39 @@
+package io.mergepool.shard.compaction;
+
+import io.mergepool.protocol.FileKind;
+import io.mergepool.protocol.FileMetadata;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The largest inputs of a short job. Such a job mostly waits for the store and needs little memory, so an executor overlaps it
+ * with others.
+ */
+final class ShortJobLimit {
+    private static final long MAX_BYTES = 24 << 20;
+    /** A value takes at least 8 bytes when it is decoded, however well it compresses. */
+    private static final long MAX_VALUE_COUNT = 4_000_000;
+
+    private ShortJobLimit() {}
+
+    static boolean areWithinLimit(List<FileMetadata> inputs, int columnCount) {
+        long bytes = inputs.stream()
+                .mapToLong(file -> Math.max(file.getSizeBytes(), file.getExpandedBytes()))
+                .sum();
+        return bytes <= MAX_BYTES && KeyRanges.sumRows(inputs) * columnCount <= MAX_VALUE_COUNT;
+    }
+
+    /** Returns {@code extendedInputs}, which start with {@code inputs}, or else as many of their delta files as fit. */
+    static List<FileMetadata> truncateExtension(
+            List<FileMetadata> inputs, List<FileMetadata> extendedInputs, int columnCount) {
+        if (areWithinLimit(extendedInputs, columnCount)) {
+            return extendedInputs;
+        }
+        int endIndex = inputs.size();
+        while (extendedInputs.get(endIndex).getKind() == FileKind.DELTA
+                && areWithinLimit(extendedInputs.subList(0, endIndex + 1), columnCount)) {
+            endIndex++;
+        }
+        return new ArrayList<>(extendedInputs.subList(0, endIndex));
+    }
+}
