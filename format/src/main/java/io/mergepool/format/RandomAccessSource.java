@@ -12,6 +12,14 @@ public interface RandomAccessSource {
     /** Copies the {@code length} bytes at {@code position} to {@code target} from {@code offset}. */
     void read(long position, byte[] target, int offset, int length);
 
+    /** Copies all of {@code ranges} to their array. A source may overlap their cache misses or disk reads. */
+    default void readRanges(RangeBatch ranges) {
+        byte[] target = ranges.getData();
+        for (int index = 0; index < ranges.getCount(); index++) {
+            read(ranges.positions[index], target, ranges.targetOffsets[index], ranges.getLength(index));
+        }
+    }
+
     /** Returns the {@code length} bytes at {@code position}, in an array that holds them already or else in buffer. */
     default ByteInput readView(long position, int length, ByteOutput buffer) {
         byte[] target = buffer.reserve(length);

@@ -23,9 +23,11 @@ import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.MergeSpecification;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,12 +46,14 @@ class DamagedInputTest {
 
     private final EncodedFile delta = DeltaFile.write("delta", base.table().schema, List.of(base.rows()), 1_000);
 
-    private static void assertDetectsAllDamage(byte[] data, int firstReadOffset, Consumer<byte[]> reader) {
+    private static void assertDetectsAllDamage(byte[] data, IntPredicate isUnread, Consumer<byte[]> reader) {
         Random random = new Random(1);
-        for (int offset = firstReadOffset; offset < data.length; offset++) {
+        for (int offset = 0; offset < data.length; offset++) {
             byte[] damaged = data.clone();
             damaged[offset] ^= (byte) (1 + random.nextInt(255));
-            assertCorruptData(catchThrowable(() -> reader.accept(damaged)), "changed byte at offset " + offset);
+            if (!isUnread.test(offset)) {
+                assertCorruptData(catchThrowable(() -> reader.accept(damaged)), "changed byte at offset " + offset);
+            }
             byte[] truncated = Arrays.copyOf(data, offset);
             Throwable error = catchThrowable(() -> reader.accept(truncated));
             assertCorruptData(error, "length " + offset);
@@ -66,13 +70,36 @@ class DamagedInputTest {
 
     @Test
     void detectsAnyChangedByteAndAnyTruncationOfBaseFile() {
-        assertDetectsAllDamage(base.file().data(), "PAR1".length(), data -> {
-            BaseFiles.read(data, base.table().schema);
-            BaseFileReader reader = BaseFileReader.open(RandomAccessSource.wrap(data), base.table().schema);
-            for (int pageIndex = 0; pageIndex < reader.getPageCount(); pageIndex++) {
-                readKeyIndex(RandomAccessSource.wrap(data), reader.getKeyIndexPage(pageIndex));
+        BitSet readOffsets = new BitSet();
+        readBaseFile(new RandomAccessSource() {
+            @Override
+            public long getSize() {
+                return base.file().data().length;
+            }
+
+            @Override
+            public void read(long position, byte[] target, int offset, int length) {
+                readOffsets.set((int) position, (int) position + length);
+                System.arraycopy(base.file().data(), (int) position, target, offset, length);
             }
         });
+        IntPredicate isUnread = offset -> !readOffsets.get(offset);
+        // Only the magic number and the zeros that align key index pages are never read.
+        assertThat(IntStream.range("PAR1".length(), base.file().data().length).filter(isUnread))
+                .hasSizeLessThan(2 * KeyIndexPage.ALIGNMENT_BYTES)
+                .allMatch(offset -> base.file().data()[offset] == 0);
+
+        assertDetectsAllDamage(base.file().data(), isUnread, data -> readBaseFile(RandomAccessSource.wrap(data)));
+    }
+
+    private void readBaseFile(RandomAccessSource source) {
+        BaseFileReader reader = BaseFileReader.open(source, base.table().schema);
+        for (int columnIndex = 0; columnIndex <= reader.getDeletedColumnIndex(); columnIndex++) {
+            reader.readColumn(columnIndex, 0, reader.getRowCount());
+        }
+        for (int pageIndex = 0; pageIndex < reader.getPageCount(); pageIndex++) {
+            readKeyIndex(source, reader.getKeyIndexPage(pageIndex));
+        }
     }
 
     private static void readKeyIndex(RandomAccessSource source, KeyIndexPage page) {
@@ -83,13 +110,13 @@ class DamagedInputTest {
             decoder.readKey(rowIndex, new ByteOutput(0));
             // Evenly spaced hashes reach every block.
             long hash = Long.divideUnsigned(-1, page.rowCount()) * rowIndex;
-            var _ = KeyBloomFilter.testHashes(source, page, new long[] {hash}, 0, 1, filter);
+            var _ = KeyBloomFilter.mightContain(source, page, hash, filter);
         }
     }
 
     @Test
     void detectsAnyChangedByteAndAnyTruncationOfDeltaFile() {
-        assertDetectsAllDamage(delta.data(), 0, DeltaFile::read);
+        assertDetectsAllDamage(delta.data(), _ -> false, DeltaFile::read);
     }
 
     @Test

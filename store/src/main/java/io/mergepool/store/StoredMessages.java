@@ -17,7 +17,7 @@ public final class StoredMessages {
     public static final byte FORMAT_VERSION = 4;
 
     /** The version that last changed merge outputs or their metadata. An executor serves each node that has the same. */
-    public static final int MERGE_OUTPUT_FORMAT_VERSION = 3;
+    public static final int MERGE_OUTPUT_FORMAT_VERSION = 4;
 
     public static final int ENVELOPE_BYTES = 1 + Integer.BYTES;
 

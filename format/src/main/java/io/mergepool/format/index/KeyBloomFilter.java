@@ -11,13 +11,10 @@ import java.util.Arrays;
  * its own checksum, so that a test reads and verifies only 32 bytes.
  */
 public final class KeyBloomFilter {
-    public static final int BLOCK_BYTES = 32;
+    static final int BLOCK_BYTES = 32;
 
     /** 8 bits a key, for about 3% false positives. */
     private static final int KEYS_PER_BLOCK = 28;
-
-    /** Copying this many adjacent blocks costs about as much as reading one by itself. */
-    private static final int BLOCKS_PER_SINGLE_READ = 16;
 
     /** The low bits of a hash select the bits of the words, and the others select the block. */
     private static final int BIT_SELECTOR_BITS = 7 * 5;
@@ -45,7 +42,7 @@ public final class KeyBloomFilter {
     }
 
     /** Appends the filter of {@code hashes[0, count)} and returns its block count. */
-    static int writeFilter(long[] hashes, int count, ByteOutput output) {
+    static int writeFilter(long[] hashes, int count, long pageOffset, ByteOutput output) {
         int blockCount = Math.ceilDiv(count, KEYS_PER_BLOCK);
         int start = output.getSize();
         int end = start + blockCount * BLOCK_BYTES;
@@ -60,57 +57,35 @@ public final class KeyBloomFilter {
             Bytes.setInt(data, offset + 24, Bytes.getInt(data, offset + 24) | (1 << (int) (hash >>> 30)));
         }
         for (int offset = start; offset < end; offset += BLOCK_BYTES) {
-            ChecksummedSection.setChecksum(data, offset, BLOCK_BYTES);
+            ChecksummedSection.setChecksum(data, offset, BLOCK_BYTES, pageOffset);
         }
         output.setSize(end);
         return blockCount;
     }
 
-    /** Returns whether {@link #testHashes} reads one block for each of {@code hashCount} hashes, and not the whole filter. */
-    public static boolean readsSingleBlocks(KeyIndexPage page, int hashCount) {
-        return hashCount * BLOCKS_PER_SINGLE_READ < page.filterBlockCount();
-    }
-
-    /** Returns the position of the block for {@code hash}, if the page has a filter. */
-    public static long locateBlock(KeyIndexPage page, long hash) {
-        return page.offset() + getBlockOffset(hash, page.filterBlockCount());
-    }
-
     /**
-     * Returns a bit for each of {@code hashes[start, end)}, at its index, which is below 64. It is clear only if the page
-     * has no key with that hash. Overwrites {@code buffer}.
+     * Returns false only if the page has no key with {@code hash}. Overwrites {@code buffer}.
      *
-     * @throws io.mergepool.common.MergepoolException CORRUPT_DATA if a block is damaged
+     * @throws io.mergepool.common.MergepoolException CORRUPT_DATA if the block is damaged
      */
-    public static long testHashes(
-            RandomAccessSource source, KeyIndexPage page, long[] hashes, int start, int end, ByteOutput buffer) {
+    public static boolean mightContain(RandomAccessSource source, KeyIndexPage page, long hash, ByteOutput buffer) {
         if (page.filterBlockCount() == 0) {
-            return (-1L << start) & (-1L >>> -end);
+            return true;
         }
-        boolean readsSingleBlocks = readsSingleBlocks(page, end - start);
-        int readLength = readsSingleBlocks ? BLOCK_BYTES : page.filterBlockCount() * BLOCK_BYTES;
-        byte[] data = buffer.reserve(readLength);
-        if (!readsSingleBlocks) {
-            source.read(page.offset(), data, 0, readLength);
-        }
-        long passedBits = 0;
-        for (int index = start; index < end; index++) {
-            long hash = hashes[index];
-            if (readsSingleBlocks) {
-                source.read(locateBlock(page, hash), data, 0, BLOCK_BYTES);
-            }
-            int offset = readsSingleBlocks ? 0 : getBlockOffset(hash, page.filterBlockCount());
-            ChecksummedSection.verifyChecksum(data, offset, BLOCK_BYTES, page);
-            long missingBits = (getWordPairBits(hash) & ~Bytes.getLong(data, offset))
-                    | (getWordPairBits(hash >>> 10) & ~Bytes.getLong(data, offset + 8))
-                    | (getWordPairBits(hash >>> 20) & ~Bytes.getLong(data, offset + 16))
-                    | ((1 << (int) (hash >>> 30)) & ~Bytes.getInt(data, offset + 24));
-            passedBits |= (missingBits == 0 ? 1L : 0L) << index;
-        }
-        return passedBits;
+        long position = page.offset() + getBlockOffset(hash, page.filterBlockCount());
+        return testBlock(ChecksummedSection.readSection(source, page, position, BLOCK_BYTES, buffer), 0, hash) != 0;
     }
 
-    private static int getBlockOffset(long hash, int blockCount) {
+    /** Returns 1 if the block at {@code data[offset]} has all bits of hash, and otherwise 0. */
+    static int testBlock(byte[] data, int offset, long hash) {
+        long missingBits = (getWordPairBits(hash) & ~Bytes.getLong(data, offset))
+                | (getWordPairBits(hash >>> 10) & ~Bytes.getLong(data, offset + 8))
+                | (getWordPairBits(hash >>> 20) & ~Bytes.getLong(data, offset + 16))
+                | ((1 << (int) (hash >>> 30)) & ~Bytes.getInt(data, offset + 24));
+        return Long.numberOfTrailingZeros(missingBits) >>> 6;
+    }
+
+    static int getBlockOffset(long hash, int blockCount) {
         return (int) (((hash >>> BIT_SELECTOR_BITS) * blockCount) >>> (Long.SIZE - BIT_SELECTOR_BITS)) * BLOCK_BYTES;
     }
 

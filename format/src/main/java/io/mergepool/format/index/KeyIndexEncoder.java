@@ -1,11 +1,10 @@
 package io.mergepool.format.index;
 
-import static io.mergepool.format.index.KeyIndexPage.MAX_BLOCK_SHIFT;
-import static io.mergepool.format.index.KeyIndexPage.MAX_KEY_WORD_COUNT;
+import static io.mergepool.format.index.PageLayout.MAX_KEY_WORD_COUNT;
 
-import io.mergepool.format.encoding.BitPacking;
 import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.encoding.Bytes;
+import io.mergepool.format.index.PageWriter.KeyBytes;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.vector.ColumnBuffer;
 import java.util.ArrayList;
@@ -17,37 +16,21 @@ import java.util.List;
  *
  * <p>After the prefix that a page's keys share, a key is read as big-endian words. Its <em>code</em> concatenates the
  * bits of those words that vary within the page, so codes have the order of the keys and lose nothing. A code is cut
- * into <em>fields</em> of 64 bits. The first, the <em>head</em>, ascends and is stored as differences.
+ * into <em>fields</em> of 64 bits. The first, the <em>head</em>, ascends. The rows are divided into
+ * <em>groups</em> of 16 <em>leaves</em>. The header, and then the <em>node</em> of a group, lead a search to one leaf.
  */
 public final class KeyIndexEncoder {
-    /** A block has a 32-bit fence and a 32-bit end offset in the header. */
-    private static final int HEADER_BYTES_PER_BLOCK = 2 * Integer.BYTES;
-
-    /** The filter of a page whose codes are this close together would be larger than its keys, and reject few. */
-    private static final long MAX_DENSE_CODES_PER_KEY = 3;
-
     private final boolean hasFilters;
     private final long[] words;
     private final long[] hashes;
     private final int[] keyOffsets;
-    private final long[] blockValues = new long[(1 << MAX_BLOCK_SHIFT) + BitPacking.PADDING_VALUE_COUNT];
     private final List<long[]> fields = new ArrayList<>();
     private final ByteOutput normalizedKeys = new ByteOutput(0);
     private final ByteOutput wordParameters = new ByteOutput(0);
-    private final ByteOutput output = new ByteOutput(0);
+    private final PageWriter pageWriter = new PageWriter();
 
     private int rowCount;
     private int codeBitCount;
-
-    /**
-     * Normalized keys. Each starts with the same prefixLength bytes, and its bytes from packedLength on are its suffix.
-     *
-     * @param suffixBytes the length of all suffixes together
-     */
-    @SuppressWarnings("ArrayRecordComponent")
-    private record KeyBytes(byte[] data, int[] offsets, int prefixLength, int packedLength, int suffixBytes) {
-        static final KeyBytes NONE = new KeyBytes(new byte[0], new int[1], 0, 0, 0);
-    }
 
     /** @param hasFilters false for files in which a search is expected to find its key */
     public KeyIndexEncoder(int maxRowCount, boolean hasFilters) {
@@ -60,13 +43,13 @@ public final class KeyIndexEncoder {
 
     /** Returns the last page that was encoded. */
     public ByteOutput getPageBytes() {
-        return output;
+        return pageWriter.output;
     }
 
     /**
      * Encodes the strictly ascending keys at {@code selection[start, start + count)}, at least one.
      *
-     * @param offset the position at which the caller stores the page
+     * @param offset the position within the key index at which the caller stores the page
      */
     public KeyIndexPage encodePage(
             KeyCodec keyCodec, List<ColumnBuffer> keyColumns, int[] selection, int start, int count, long offset) {
@@ -165,7 +148,7 @@ public final class KeyIndexEncoder {
     }
 
     /** Returns the lowest of {@code varyingBits}, for which the last field of a code of codeBitCount bits has no space. */
-    static long selectOverflowingBits(long varyingBits, int codeBitCount) {
+    private static long selectOverflowingBits(long varyingBits, int codeBitCount) {
         int overflowCount = Math.max(0, codeBitCount % Long.SIZE + Long.bitCount(varyingBits) - Long.SIZE);
         return Long.expand((1L << overflowCount) - 1, varyingBits);
     }
@@ -193,96 +176,7 @@ public final class KeyIndexEncoder {
     }
 
     private KeyIndexPage writePage(KeyBytes keys, long offset) {
-        output.setSize(0);
-        long[] heads = fields.getFirst();
-        boolean isDense = getMinHeadDifference(codeBitCount, keys.suffixBytes > 0) > 0
-                && Long.compareUnsigned(heads[rowCount - 1] - heads[0], MAX_DENSE_CODES_PER_KEY * (rowCount - 1)) < 0;
-        int filterBlockCount = hasFilters && !isDense ? KeyBloomFilter.writeFilter(hashes, rowCount, output) : 0;
-        int blockShift = chooseBlockShift(keys);
-        int blockCount = Math.ceilDiv(rowCount, 1 << blockShift);
-        int fenceShift = Math.max(0, BitPacking.getBitWidth(heads[rowCount - 1] - heads[0]) - (Integer.SIZE - 1));
-
-        int headerStart = output.getSize();
-        output.writeByte(wordParameters.getSize() / KeyIndexPage.HEADER_BYTES_PER_WORD);
-        output.writeByte(blockShift);
-        output.writeByte(fenceShift);
-        output.writeByte(keys.suffixBytes > 0 ? 1 : 0);
-        output.writeInt(keys.prefixLength);
-        output.writeLong(heads[0]);
-        output.writeBytes(wordParameters.getData(), 0, wordParameters.getSize());
-        for (int blockIndex = 0; blockIndex < blockCount; blockIndex++) {
-            output.writeInt((int) ((heads[blockIndex << blockShift] - heads[0]) >>> fenceShift));
-        }
-        int blockEndsOffset = output.getSize();
-        output.reserve(Integer.BYTES * blockCount);
-        output.setSize(blockEndsOffset + Integer.BYTES * blockCount);
-        output.writeBytes(keys.data, keys.offsets[0], keys.prefixLength);
-        output.writeInt(0);
-        int headerEnd = output.getSize();
-
-        for (int blockIndex = 0; blockIndex < blockCount; blockIndex++) {
-            writeBlock(keys, blockIndex << blockShift, Math.min(rowCount, (blockIndex + 1) << blockShift));
-            Bytes.setInt(output.getData(), blockEndsOffset + Integer.BYTES * blockIndex, output.getSize() - headerEnd);
-        }
-        ChecksummedSection.setChecksum(output.getData(), headerStart, headerEnd - headerStart);
-        return new KeyIndexPage(offset, output.getSize(), rowCount, filterBlockCount, headerEnd - headerStart);
-    }
-
-    /** A search reads the header and one block, which is least if both have the same size. */
-    private int chooseBlockShift(KeyBytes keys) {
-        int rowBytes = 1 + codeBitCount / Byte.SIZE + keys.suffixBytes / rowCount;
-        int blockRowCount = (int) Math.sqrt((double) HEADER_BYTES_PER_BLOCK * rowCount / rowBytes);
-        return Math.min(MAX_BLOCK_SHIFT, BitPacking.getBitWidth(blockRowCount));
-    }
-
-    /** Heads that are whole keys are distinct, so consecutive integers need no bits. */
-    static long getMinHeadDifference(int codeBitCount, boolean hasSuffixes) {
-        return codeBitCount <= Long.SIZE && !hasSuffixes ? 1 : 0;
-    }
-
-    private void writeBlock(KeyBytes keys, int startRow, int endRow) {
-        int blockStart = output.getSize();
-        int count = endRow - startRow;
-        long[] heads = fields.getFirst();
-        long minDifference = getMinHeadDifference(codeBitCount, keys.suffixBytes > 0);
-        blockValues[0] = 0;
-        for (int index = 1; index < count; index++) {
-            blockValues[index] = heads[startRow + index] - heads[startRow + index - 1] - minDifference;
-        }
-        writeField(heads[startRow], count);
-        for (int fieldIndex = 1; fieldIndex * Long.SIZE < codeBitCount; fieldIndex++) {
-            long[] field = fields.get(fieldIndex);
-            long varyingBits = 0;
-            for (int rowIndex = startRow; rowIndex < endRow; rowIndex++) {
-                varyingBits |= field[rowIndex] ^ field[startRow];
-            }
-            long base = varyingBits < 0 ? 0 : field[startRow] & (-1L << BitPacking.getBitWidth(varyingBits));
-            for (int index = 0; index < count; index++) {
-                blockValues[index] = field[startRow + index] - base;
-            }
-            writeField(base, count);
-        }
-        for (int rowIndex = startRow; keys.suffixBytes > 0 && rowIndex < endRow; rowIndex++) {
-            int end = keys.offsets[rowIndex + 1];
-            int start = Math.min(end, keys.offsets[rowIndex] + keys.packedLength);
-            output.writeVarint(end - start);
-            output.writeBytes(keys.data, start, end - start);
-        }
-        ChecksummedSection.finishSection(output, blockStart);
-    }
-
-    private void writeField(long base, int count) {
-        long usedBits = 0;
-        for (int index = 0; index < count; index++) {
-            usedBits |= blockValues[index];
-        }
-        int bitWidth = BitPacking.getBitWidth(usedBits);
-        output.writeByte(bitWidth);
-        output.writeVarint(base);
-        if (count % Byte.SIZE == 0 && bitWidth < Long.SIZE - Byte.SIZE) {
-            BitPacking.packInPlace(blockValues, count, 0, bitWidth, output);
-        } else {
-            BitPacking.pack(blockValues, 0, count, 0, bitWidth, output);
-        }
+        return pageWriter.writePage(
+                new PageWriter.Codes(rowCount, fields, codeBitCount, wordParameters, keys), hashes, offset);
     }
 }

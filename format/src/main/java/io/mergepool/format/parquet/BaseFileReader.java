@@ -142,7 +142,7 @@ public final class BaseFileReader {
         return FileIndex.findFloorIndex(index.rowGroupFirstPages, pageIndex);
     }
 
-    /** Returns false for a file of format version 1. */
+    /** Returns false for a file of an earlier format version. */
     public boolean hasKeyIndex() {
         return index.keyIndexPages.length > 0;
     }

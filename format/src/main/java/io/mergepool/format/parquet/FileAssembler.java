@@ -151,6 +151,8 @@ final class FileAssembler {
 
     private void addKeyIndex(PageBytes keyIndexBytes) {
         if (!keyIndexPages.isEmpty()) {
+            int paddingLength = Math.floorMod(-position, KeyIndexPage.ALIGNMENT_BYTES);
+            addSection(new byte[paddingLength], 0, paddingLength);
             keyIndexOffset = position;
             sections.addAll(keyIndexBytes.getRange(0, keyIndexBytes.getSize()));
             position += keyIndexBytes.getSize();

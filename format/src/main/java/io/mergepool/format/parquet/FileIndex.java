@@ -24,7 +24,7 @@ final class FileIndex {
     /** "PAR1" */
     static final int MAGIC = 0x31524150;
 
-    static final int FORMAT_VERSION = 2;
+    static final int FORMAT_VERSION = 3;
 
     /** Has a Bloom filter for each row group, which is not read, and no key index. */
     private static final int FIRST_FORMAT_VERSION = 1;
@@ -44,7 +44,7 @@ final class FileIndex {
     /** By column and row group; empty if there is none. */
     final Section[][] dictionaries;
 
-    /** Empty if the file has no key index. */
+    /** Empty if the file has no key index, or one of an earlier format version. */
     final KeyIndexPage[] keyIndexPages;
     /** The bytes from tailOffset to the end of the file: Parquet's page indexes and footer. */
     final byte[] tail;
@@ -85,6 +85,7 @@ final class FileIndex {
         for (KeyIndexPage page : keyIndexPages) {
             output.writeVarint(page.length());
             output.writeVarint(page.filterBlockCount());
+            output.writeInt(page.filterChecksum());
             output.writeVarint(page.headerLength());
         }
         return output.toByteArray();
@@ -126,7 +127,7 @@ final class FileIndex {
         ByteInput input = new ByteInput(metadata, 0, metadataLength);
         long version = input.readVarint();
         checkFormat(
-                version == FIRST_FORMAT_VERSION || version == FORMAT_VERSION,
+                version >= FIRST_FORMAT_VERSION && version <= FORMAT_VERSION,
                 "its format version is " + version + ", expected at most " + FORMAT_VERSION);
         int absentCount = layout.countAddedColumns(input.readInt());
         checkFormat(absentCount >= 0, "its columns are not those of the table");
@@ -177,13 +178,20 @@ final class FileIndex {
                 keys.offsets(),
                 null,
                 null);
-        offset = version == FIRST_FORMAT_VERSION ? 0 : input.readVarint();
+        long indexOffset = version == FORMAT_VERSION ? input.readVarint() : 0;
+        offset = indexOffset;
         keyIndexPages = new KeyIndexPage[offset == 0 ? 0 : pageCount];
         for (int pageIndex = 0; pageIndex < keyIndexPages.length; pageIndex++) {
             int length = input.readCount(Integer.MAX_VALUE);
             int rowCount = pageStartRows[pageIndex + 1] - pageStartRows[pageIndex];
-            keyIndexPages[pageIndex] =
-                    new KeyIndexPage(offset, length, rowCount, input.readCount(length), input.readCount(length));
+            keyIndexPages[pageIndex] = new KeyIndexPage(
+                    indexOffset,
+                    offset,
+                    length,
+                    rowCount,
+                    input.readCount(length),
+                    input.readInt(),
+                    input.readCount(length));
             offset += length;
         }
         tail = Arrays.copyOfRange(metadata, input.getPosition(), metadata.length);

@@ -70,10 +70,12 @@ final class KeyIndexBenchmark {
                 MemorySegment.copy(MemorySegment.ofArray(output.getData()), 0, memory, offset, size);
                 for (KeyIndexPage page : pages) {
                     allPages.add(new KeyIndexPage(
+                            offset,
                             offset + page.offset(),
                             page.length(),
                             PAGE_ROW_COUNT,
                             page.filterBlockCount(),
+                            page.filterChecksum(),
                             page.headerLength()));
                 }
             }

@@ -1,12 +1,18 @@
 package io.mergepool.format.index;
 
+import static io.mergepool.format.index.KeyIndexPage.ALIGNMENT_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.format.RandomAccessSource;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnBuffer;
+import io.mergepool.format.vector.ColumnBuilder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -25,7 +31,7 @@ final class KeyIndexTest {
     private final KeyIndexDecoder decoder = new KeyIndexDecoder();
     private final ByteOutput decodedKey = new ByteOutput(0);
 
-    private KeyIndexPage page = new KeyIndexPage(0, 0, 0, 0, 0);
+    private KeyIndexPage page = new KeyIndexPage(0, 0, 0, 0, 0, 0, 0);
 
     /** Encodes and opens a page, and returns its keys. */
     private List<byte[]> openPage(KeyShape shape, int maxRowCount) {
@@ -52,16 +58,44 @@ final class KeyIndexTest {
 
     private boolean passesFilter(byte[] key) {
         long hash = KeyBloomFilter.hashKey(key, 0, key.length);
-        RandomAccessSource source =
-                RandomAccessSource.wrap(encoder.getPageBytes().getData());
-        long[] hashes = new long[Long.SIZE];
-        Arrays.fill(hashes, hash);
-        // One hash reads its own block, and many read the whole filter.
-        long singleBit = KeyBloomFilter.testHashes(source, page, hashes, 1, 2, new ByteOutput(0));
-        long allBits = KeyBloomFilter.testHashes(source, page, hashes, 1, Long.SIZE, new ByteOutput(0));
-        assertThat(singleBit).isIn(0L, 2L);
-        assertThat(allBits).isEqualTo(singleBit == 0 ? 0 : ~1L);
-        return singleBit != 0;
+        return KeyBloomFilter.mightContain(
+                RandomAccessSource.wrap(encoder.getPageBytes().getData()), page, hash, new ByteOutput(0));
+    }
+
+    /** Searches searchedKeys together, in the page that {@code pageBytes} holds. */
+    private int[] findRows(byte[] pageBytes, List<byte[]> searchedKeys) {
+        int count = searchedKeys.size();
+        ColumnBuilder builder = new ColumnBuilder(true, count);
+        searchedKeys.forEach(key -> builder.appendBytes(key, 0, key.length));
+        long[] hashes = searchedKeys.stream()
+                .mapToLong(key -> KeyBloomFilter.hashKey(key, 0, key.length))
+                .toArray();
+        int[] rowIndexes = new int[count];
+        new KeyIndexSearcher(
+                        (BytesVector) builder.build(),
+                        hashes,
+                        IntStream.range(0, count).toArray(),
+                        new int[count],
+                        rowIndexes)
+                .findRows(RandomAccessSource.wrap(pageBytes), _ -> page, 0, count);
+        return rowIndexes;
+    }
+
+    private static int[] findExpectedRows(List<byte[]> keys, List<byte[]> searchedKeys) {
+        return searchedKeys.stream()
+                .mapToInt(key -> Math.max(-1, Collections.binarySearch(keys, key, Arrays::compareUnsigned)))
+                .toArray();
+    }
+
+    /** Returns the keys, and after each one with a changed bit. */
+    private List<byte[]> addSimilarKeys(List<byte[]> keys) {
+        List<byte[]> result = new ArrayList<>();
+        for (byte[] key : keys) {
+            result.add(key);
+            result.add(key.clone());
+            result.getLast()[random.nextInt(key.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+        }
+        return result;
     }
 
     private void verifySearch(List<byte[]> keys, byte[] key) {
@@ -90,6 +124,51 @@ final class KeyIndexTest {
         }
     }
 
+    /** A few keys read single filter blocks, and many read the whole filter. */
+    @ParameterizedTest
+    @EnumSource
+    void batchSearchesAgreeWithASortedList(KeyShape shape) {
+        List<byte[]> keys = openPage(shape, MAX_ROW_COUNT);
+        byte[] pageBytes = encoder.getPageBytes().toByteArray();
+        List<byte[]> searchedKeys = addSimilarKeys(keys);
+
+        for (int batchSize : List.of(1, 5, 64, 65, searchedKeys.size())) {
+            for (List<byte[]> batch : Lists.partition(searchedKeys, batchSize)) {
+                assertThat(findRows(pageBytes, batch)).isEqualTo(findExpectedRows(keys, batch));
+            }
+            Collections.shuffle(searchedKeys, random);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void damageNeverGivesAWrongRow(KeyShape shape) {
+        List<byte[]> keys = openPage(shape, 600);
+        byte[] pageBytes = encoder.getPageBytes().toByteArray();
+        List<byte[]> searchedKeys = addSimilarKeys(keys);
+        int trialCount = 400;
+        int detectedCount = 0;
+        for (int trial = 0; trial < trialCount; trial++) {
+            byte[] damaged = pageBytes.clone();
+            int line = ALIGNMENT_BYTES * random.nextInt(damaged.length / ALIGNMENT_BYTES);
+            int otherLine = ALIGNMENT_BYTES * random.nextInt(damaged.length / ALIGNMENT_BYTES);
+            switch (trial % 3) {
+                case 0 -> damaged[random.nextInt(damaged.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+                case 1 -> Arrays.fill(damaged, line, line + ALIGNMENT_BYTES, (byte) 0);
+                default -> System.arraycopy(pageBytes, otherLine, damaged, line, ALIGNMENT_BYTES);
+            }
+            try {
+                for (List<byte[]> batch : Lists.partition(searchedKeys, trial % 2 == 0 ? 1 : searchedKeys.size())) {
+                    assertThat(findRows(damaged, batch)).isEqualTo(findExpectedRows(keys, batch));
+                }
+            } catch (MergepoolException error) {
+                assertThat(error.getCode()).isEqualTo(ErrorCode.CORRUPT_DATA);
+                detectedCount++;
+            }
+        }
+        assertThat(detectedCount).isGreaterThan(trialCount / 2);
+    }
+
     @Test
     void noOtherByteIsTakenForAHexadecimalDigit() {
         List<byte[]> keys = openPage(KeyShape.UUID_TEXT, 500);
@@ -112,9 +191,9 @@ final class KeyIndexTest {
     }
 
     @Test
-    void storesAUuidAndItsFilterInUnderSeventeenBytes() {
+    void storesAUuidAndItsFilterInUnderEighteenBytes() {
         openPage(KeyShape.UUID_TEXT, MAX_ROW_COUNT);
 
-        assertThat(page.length()).isLessThan(17 * MAX_ROW_COUNT);
+        assertThat(page.length()).isLessThan(18 * MAX_ROW_COUNT);
     }
 }

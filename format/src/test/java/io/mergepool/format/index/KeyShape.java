@@ -37,6 +37,8 @@ enum KeyShape {
             random -> List.of(random.nextLong(2000), 1_800_000_000_000_000L + random.nextLong(1L << 45))),
     RANDOM_LONG(List.of(BIGINT), random -> List.of(random.nextLong())),
     DENSE_LONG(List.of(BIGINT), random -> List.of(random.nextLong(-3000, 3000))),
+    /** Dense clusters far apart, so that the fences of many leaves and groups are equal. */
+    CLUSTERED_LONG(List.of(BIGINT), random -> List.of((random.nextLong(-3, 3) << 60) + random.nextLong(500))),
     /** Many keys share their first 64 varying bits. */
     FEW_WIDE_PREFIXES(
             List.of(BIGINT, BIGINT, BIGINT),

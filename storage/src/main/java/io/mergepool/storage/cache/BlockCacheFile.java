@@ -3,6 +3,7 @@ package io.mergepool.storage.cache;
 import static io.mergepool.storage.cache.BlockFile.BLOCK_BYTES;
 import static io.mergepool.storage.cache.BlockFile.BLOCK_SHIFT;
 
+import io.mergepool.format.RangeBatch;
 import io.mergepool.format.encoding.Bytes;
 import io.mergepool.protocol.FileMetadata;
 import java.lang.invoke.VarHandle;
@@ -21,7 +22,8 @@ final class BlockCacheFile implements CachedFile {
     /** A column block enters a full page cache only if it is read again within this many ticks. */
     private static final int MAX_REUSE_TICK_COUNT = 2;
 
-    private static final int MIN_DISK_PREFETCH_BYTES = 65;
+    /** Filter blocks are shorter than this, and so often read that they stay in memory. */
+    private static final int MIN_DISK_PREFETCH_BYTES = 33;
 
     final FileMetadata metadata;
     final BlockTable table;
@@ -130,16 +132,52 @@ final class BlockCacheFile implements CachedFile {
     }
 
     @Override
-    public void addToPrefetch(long offset, int length, MemoryPrefetch prefetch) {
+    public void startDiskRead(long offset, int length) {
         long entry = table.getEntry((int) (offset >> BLOCK_SHIFT));
         int start = (int) offset & (BLOCK_BYTES - 1);
         if (entry != 0) {
-            // Filter blocks are shorter than this, and so often read that they stay in memory.
-            if (length >= MIN_DISK_PREFETCH_BYTES && writer.pageCachePolicy.prefetchesIndexes()) {
-                blockFile.prefetchPages(BlockTable.getSlot(entry), start, Math.min(length, BLOCK_BYTES - start));
-            }
-            blockFile.addToPrefetch(BlockTable.getSlot(entry), start, Math.min(length, BLOCK_BYTES - start), prefetch);
+            blockFile.prefetchPages(BlockTable.getSlot(entry), start, Math.min(length, BLOCK_BYTES - start));
         }
+    }
+
+    @Override
+    public void readRanges(RangeBatch ranges) {
+        int removalCount = table.getRemovalCount();
+        boolean areAllMapped = locateRanges(ranges);
+        for (int index = 0; index < ranges.getCount() && writer.pageCachePolicy.prefetchesIndexes(); index++) {
+            if (ranges.getLength(index) >= MIN_DISK_PREFETCH_BYTES) {
+                startDiskRead(ranges.positions[index], ranges.getLength(index));
+            }
+        }
+        boolean isRead = blockFile.tryReadRanges(ranges);
+        VarHandle.acquireFence();
+        isRead &= table.getRemovalCount() == removalCount;
+        for (int index = 0; index < ranges.getCount() && !(isRead && areAllMapped); index++) {
+            if (!isRead || ranges.addresses[index] < 0) {
+                read(ranges.positions[index], ranges.getData(), ranges.targetOffsets[index], ranges.getLength(index));
+            }
+        }
+    }
+
+    /** Sets the address of each range that is within one verified block, or else -1. Returns whether all have one. */
+    private boolean locateRanges(RangeBatch ranges) {
+        int tick = writer.getTick();
+        boolean areAllMapped = true;
+        for (int index = 0; index < ranges.getCount(); index++) {
+            int blockIndex = (int) (ranges.positions[index] >> BLOCK_SHIFT);
+            int start = (int) ranges.positions[index] & (BLOCK_BYTES - 1);
+            long entry = table.getEntry(blockIndex);
+            if (entry == 0 || BlockTable.isUnverified(entry) || start + ranges.getLength(index) > BLOCK_BYTES) {
+                ranges.addresses[index] = -1;
+                areAllMapped = false;
+                continue;
+            }
+            if (BlockTable.getTick(entry) != tick) {
+                table.recordUse(blockIndex, entry, tick);
+            }
+            ranges.addresses[index] = BlockFile.getOffset(BlockTable.getSlot(entry)) + start;
+        }
+        return areAllMapped;
     }
 
     /** Copies bytes of one block, or returns false if it is not on disk. */

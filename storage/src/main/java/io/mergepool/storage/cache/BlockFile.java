@@ -1,7 +1,9 @@
 package io.mergepool.storage.cache;
 
 import com.google.common.hash.HashCode;
+import io.mergepool.format.RangeBatch;
 import io.mergepool.format.encoding.Bytes;
+import io.mergepool.format.key.Keys;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -144,12 +146,42 @@ final class BlockFile implements AutoCloseable {
     }
 
     /** The JVM skips an access that faults in a mapping, and throws InternalError when the next native method returns. */
-    static void throwPendingFault() {
+    private static void throwPendingFault() {
         var _ = Thread.holdsLock(BlockFile.class);
     }
 
-    void addToPrefetch(int slot, int start, int length, MemoryPrefetch prefetch) {
-        prefetch.addRange(mapping, getOffset(slot) + start, length);
+    /** Like {@link #tryRead}, for the ranges whose address, an offset in the file, is not negative. */
+    boolean tryReadRanges(RangeBatch ranges) {
+        long[] addresses = ranges.addresses;
+        MemorySegment target = MemorySegment.ofArray(ranges.getData());
+        try {
+            touchRanges(ranges);
+            for (int index = 0; index < ranges.getCount(); index++) {
+                if (addresses[index] >= 0) {
+                    MemorySegment.copy(
+                            mapping, addresses[index], target, ranges.targetOffsets[index], ranges.getLength(index));
+                }
+            }
+            throwPendingFault();
+            return true;
+        } catch (InternalError e) {
+            return false;
+        }
+    }
+
+    /** Loads the first, middle and last byte of each range, in a loop so short that the cache and TLB misses overlap. */
+    private void touchRanges(RangeBatch ranges) {
+        long sum = 0;
+        for (int index = 0; index < ranges.getCount(); index++) {
+            long address = ranges.addresses[index];
+            int length = ranges.getLength(index);
+            if (address >= 0) {
+                sum += mapping.get(ValueLayout.JAVA_BYTE, address)
+                        + mapping.get(ValueLayout.JAVA_BYTE, address + (length >>> 1))
+                        + mapping.get(ValueLayout.JAVA_BYTE, address + length - 1);
+            }
+        }
+        Keys.keepLoads(sum);
     }
 
     /** Like {@link #tryRead}, but adds nothing to the page cache. */

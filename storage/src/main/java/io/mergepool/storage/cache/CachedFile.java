@@ -23,6 +23,6 @@ public interface CachedFile extends RandomAccessSource {
         return CompletableFuture.completedFuture(null);
     }
 
-    /** Adds the start of a range, if it is on the local disk, to {@code prefetch}. */
-    default void addToPrefetch(long offset, int length, MemoryPrefetch prefetch) {}
+    /** Starts to load the start of a range from the local disk, if it is there. Does not block. */
+    default void startDiskRead(long offset, int length) {}
 }

@@ -201,7 +201,7 @@ public final class BaseFile extends Segment {
                 : readWithRetry(() -> reader.readRows(columnIndex, ascendingRowIndexes, count));
     }
 
-    /** Returns false if the file has format version 1, or if its stored key index was found to be damaged. */
+    /** Returns false if the file has an earlier format version, or if its stored key index was found to be damaged. */
     public boolean hasKeyIndex() {
         return hasKeyIndex;
     }

@@ -1,9 +1,7 @@
 package io.mergepool.storage.file;
 
 import com.google.common.base.Suppliers;
-import io.mergepool.format.index.KeyIndexPage;
 import io.mergepool.format.key.Keys;
-import io.mergepool.format.vector.BytesVector;
 import io.mergepool.protocol.ScalarValue;
 import io.mergepool.storage.index.KeyDirectory;
 import io.mergepool.storage.scan.KeyBounds;
@@ -16,7 +14,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Base files with disjoint key ranges, in key order. Immutable. */
 public final class SortedRun {
@@ -26,12 +23,11 @@ public final class SortedRun {
 
     private final Supplier<Long> maxVersion = Suppliers.memoize(this::readMaxVersion);
     /** The first key of every page of every file, and then a key above the last file. */
-    private final KeyDirectory pageDirectory;
-    /** By page of the run: its file, its index in that file, and its key index. */
+    public final KeyDirectory pageDirectory;
+    /** By page of the run: its file, and its index in that file. */
     private final BaseFile[] pageFiles;
 
     private final int[] pageIndexes;
-    private final @Nullable KeyIndexPage[] keyIndexPages;
 
     private SortedRun(List<BaseFile> files) {
         this.files = List.copyOf(files);
@@ -45,14 +41,11 @@ public final class SortedRun {
                 files.stream().mapToInt(file -> file.reader.getPageCount()).sum();
         this.pageFiles = new BaseFile[pageCount];
         this.pageIndexes = new int[pageCount];
-        this.keyIndexPages = new KeyIndexPage[pageCount];
         List<byte[]> boundaries = new ArrayList<>(pageCount + 1);
         for (BaseFile file : files) {
             for (int pageIndex = 0; pageIndex < file.reader.getPageCount(); pageIndex++) {
                 pageFiles[boundaries.size()] = file;
                 pageIndexes[boundaries.size()] = pageIndex;
-                keyIndexPages[boundaries.size()] =
-                        file.reader.hasKeyIndex() ? file.reader.getKeyIndexPage(pageIndex) : null;
                 boundaries.add(file.pageFirstKeys.get(pageIndex));
             }
         }
@@ -126,18 +119,7 @@ public final class SortedRun {
 
     /** Returns the page of the run that could hold the key {@code key[start, end)}, or -1. */
     public int findPage(byte[] key, int start, int end) {
-        return toRunPage(pageDirectory.countKeysUpTo(key, start, end));
-    }
-
-    /** Sets runPages to the results of {@link #findPage} for the first {@code count} of keyIndexes. */
-    public void findPages(BytesVector keys, int[] keyIndexes, int count, boolean isAscending, int[] runPages) {
-        pageDirectory.countKeysUpTo(keys.data(), keys.offsets(), keyIndexes, count, isAscending, runPages);
-        for (int index = 0; index < count; index++) {
-            runPages[index] = toRunPage(runPages[index]);
-        }
-    }
-
-    private int toRunPage(int boundaryCount) {
+        int boundaryCount = pageDirectory.countKeysUpTo(key, start, end);
         return boundaryCount > pageFiles.length ? -1 : boundaryCount - 1;
     }
 
@@ -152,10 +134,5 @@ public final class SortedRun {
 
     public BaseFile getFile(int runPage) {
         return pageFiles[runPage];
-    }
-
-    /** Returns null if the page's file has no key index. */
-    public @Nullable KeyIndexPage getKeyIndexPage(int runPage) {
-        return keyIndexPages[runPage];
     }
 }

@@ -8,8 +8,8 @@ import io.mergepool.format.index.KeyBloomFilter;
 import io.mergepool.format.index.KeyIndexDecoder;
 import io.mergepool.format.index.KeyIndexEncoder;
 import io.mergepool.format.index.KeyIndexPage;
+import io.mergepool.format.index.KeyIndexSearcher;
 import io.mergepool.format.vector.BytesVector;
-import io.mergepool.storage.cache.MemoryPrefetch;
 import io.mergepool.storage.file.BaseFile;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -30,57 +30,59 @@ public final class KeyIndexCursor {
 
     /** Returns false only if the page has no key whose {@link KeyBloomFilter#hashKey} is {@code hash}. */
     public boolean mightContain(BaseFile file, int pageIndex, long hash) {
-        return testHashes(file, pageIndex, new long[] {hash}, 0, 1) != 0;
+        LongSupplier test = () -> !file.hasKeyIndex()
+                        || KeyBloomFilter.mightContain(
+                                file.source, file.reader.getKeyIndexPage(pageIndex), hash, filter)
+                ? 1
+                : 0;
+        return readIndex(file, test) != 0;
     }
 
-    /** See {@link KeyBloomFilter#testHashes}. */
-    long testHashes(BaseFile file, int pageIndex, long[] hashes, int start, int end) {
-        return readIndex(
-                file,
-                () -> file.hasKeyIndex()
-                        ? KeyBloomFilter.testHashes(
-                                file.source, file.reader.getKeyIndexPage(pageIndex), hashes, start, end, filter)
-                        : (-1L << start) & (-1L >>> -end));
-    }
-
-    /** Adds the block that {@link #findRow} will read, given the same arguments, to {@code prefetch}. */
-    void prefetchBlock(BaseFile file, int pageIndex, byte[] data, int start, int end, MemoryPrefetch prefetch) {
-        readIndex(file, () -> {
-            if (file.hasKeyIndex()) {
-                openPage(file, pageIndex)
-                        .locateBlock(
-                                data,
-                                start,
-                                end,
-                                (offset, length) -> file.source.addToPrefetch(offset, length, prefetch));
+    /** Runs {@link KeyIndexSearcher#findRows}, or returns false if the file has no usable key index. */
+    boolean tryFindRows(BaseFile file, KeyIndexSearcher searcher, int start, int end) {
+        LongSupplier search = () -> {
+            if (!file.hasKeyIndex()) {
+                return 0;
             }
-            return 0;
-        });
+            searcher.findRows(file.source, file.reader::getKeyIndexPage, start, end);
+            return 1;
+        };
+        return readIndex(file, search) != 0;
     }
 
-    /** Overlaps the disk reads of {@link #findLowerBound} in several files: first their headers, and then their blocks. */
+    /** Overlaps the disk reads of {@link #findLowerBound} in several files: first their headers and nodes, and then their leaves. */
     public static void prefetchLowerBounds(List<BaseFile> files, byte[] bound) {
         List<BaseFile> diskFiles = files.stream()
                 .filter(file -> file.source.mayReadIndexFromDisk() && file.hasKeyIndex())
                 .toList();
-        if (diskFiles.isEmpty()) {
-            return;
-        }
-        MemoryPrefetch prefetch = new MemoryPrefetch();
         for (BaseFile file : diskFiles) {
             KeyIndexPage page = file.reader.getKeyIndexPage(Math.max(0, file.reader.findPageOfKey(bound)));
-            file.source.addToPrefetch(page.getHeaderOffset(), page.headerLength(), prefetch);
+            file.source.startDiskRead(page.getHeaderOffset(), page.getMaxDirectoryLength());
         }
-        KeyIndexCursor cursor = new KeyIndexCursor();
         for (BaseFile file : diskFiles) {
-            cursor.prefetchBlock(file, Math.max(0, file.reader.findPageOfKey(bound)), bound, 0, bound.length, prefetch);
+            new KeyIndexCursor().prefetchLeaf(file, Math.max(0, file.reader.findPageOfKey(bound)), bound);
         }
+    }
+
+    private void prefetchLeaf(BaseFile file, int pageIndex, byte[] bound) {
+        readIndex(file, () -> {
+            long position = openPage(file, pageIndex).locateLeaf(bound);
+            if (isOpenPageStored) {
+                file.source.startDiskRead(position, 1);
+            }
+            return position;
+        });
     }
 
     /** Returns the row of a page that has the whole key {@code data[start, end)}, visible or not, or -1. */
     public int findRow(BaseFile file, int pageIndex, byte[] data, int start, int end) {
-        int rowInPage = (int) readIndex(file, () -> openPage(file, pageIndex).findRow(data, start, end));
+        int rowInPage = findRowInPage(file, pageIndex, data, start, end);
         return rowInPage < 0 ? -1 : file.reader.getPageStartRow(pageIndex) + rowInPage;
+    }
+
+    /** Like {@link #findRow}, but numbers the rows within the page. */
+    int findRowInPage(BaseFile file, int pageIndex, byte[] data, int start, int end) {
+        return (int) readIndex(file, () -> openPage(file, pageIndex).findRow(data, start, end));
     }
 
     /** Like {@link #findRow}, but tests the page's filter first, which is faster if most keys are absent. */

@@ -1,26 +1,23 @@
 package io.mergepool.storage.index;
 
 import io.mergepool.format.index.KeyBloomFilter;
-import io.mergepool.format.index.KeyIndexPage;
+import io.mergepool.format.index.KeyIndexSearcher;
 import io.mergepool.format.key.Keys;
 import io.mergepool.format.vector.BytesVector;
-import io.mergepool.storage.cache.MemoryPrefetch;
 import io.mergepool.storage.file.BaseFile;
 import io.mergepool.storage.file.SortedRun;
 import io.mergepool.storage.visibility.RowReference;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the visible base file rows of a batch of keys, from the newest run to the oldest. The cost is cache misses, so
- * each step runs over a group of keys in a short loop, in which the processor overlaps them. Keys in ascending order
- * cost less, because those of one page share its directory search and its filter.
+ * Finds the visible base file rows of a batch of keys, from the newest run to the oldest. Each step is a short loop over all
+ * remaining keys. Keys in ascending order cost least, because those of one page share its directory search and its filter.
  */
 public final class KeyResolver {
-    private static final int GROUP_SIZE = Long.SIZE;
-
     /** A page that may have the key with the index keyIndex, and that was not searched. */
     public record SkippedSearch(int keyIndex, BaseFile file, int pageIndex) {}
 
@@ -36,21 +33,24 @@ public final class KeyResolver {
     private final BytesVector keys;
     private final boolean mayBlock;
     private final boolean findsHiddenRows;
-    private final boolean isAscending;
     private final Result result;
     private final KeyIndexCursor cursor = new KeyIndexCursor();
-    private final MemoryPrefetch prefetch = new MemoryPrefetch();
+    private final KeyIndexSearcher searcher;
+
+    // By key index.
     private final long[] hashes;
-    /** The indexes of the keys without a row so far. */
-    private final int[] remainingKeys;
+    private final long[] directoryWords;
+
+    // By position among the keys without a row so far.
+    private final int[] keyIndexes;
+    /** First the number of a run's boundaries up to the key, and then its page within its file. */
+    private final int[] pageIndexes;
+
+    private final int[] rowIndexes;
 
     private int remainingCount;
-
-    // By position in the group of keys that is being searched.
-    private final int[] keyIndexes = new int[GROUP_SIZE];
-    private final long[] groupHashes = new long[GROUP_SIZE];
-    private final int[] runPages = new int[GROUP_SIZE];
-    private final int[] rowIndexes = new int[GROUP_SIZE];
+    /** The directory for which directoryWords were read. */
+    private @Nullable KeyDirectory wordDirectory;
 
     private KeyResolver(
             BytesVector keys, int keyCount, IntPredicate isSelected, boolean mayBlock, boolean findsHiddenRows) {
@@ -59,28 +59,22 @@ public final class KeyResolver {
         this.mayBlock = mayBlock;
         this.result = new Result(new RowReference[keyCount], new ArrayList<>());
         this.hashes = new long[keyCount];
-        this.remainingKeys = new int[keyCount];
-        boolean hasDescent = false;
-        for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
-            if (isSelected.test(keyIndex)) {
-                hasDescent = hasDescent
-                        || (remainingCount > 0 && compareKeys(remainingKeys[remainingCount - 1], keyIndex) > 0);
-                hashes[keyIndex] =
-                        KeyBloomFilter.hashKey(keys.data(), getKeyStart(keyIndex), getKeyStart(keyIndex + 1));
-                remainingKeys[remainingCount++] = keyIndex;
-            }
-        }
-        this.isAscending = !hasDescent;
+        this.directoryWords = new long[keyCount];
+        this.keyIndexes = new int[keyCount];
+        this.pageIndexes = new int[keyCount];
+        this.rowIndexes = new int[keyCount];
+        this.searcher = new KeyIndexSearcher(keys, hashes, keyIndexes, pageIndexes, rowIndexes);
+        selectKeys(keyCount, isSelected);
     }
 
-    private int compareKeys(int leftIndex, int rightIndex) {
-        return Keys.compare(
-                keys.data(),
-                getKeyStart(leftIndex),
-                getKeyStart(leftIndex + 1),
-                keys.data(),
-                getKeyStart(rightIndex),
-                getKeyStart(rightIndex + 1));
+    private void selectKeys(int keyCount, IntPredicate isSelected) {
+        for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+            if (isSelected.test(keyIndex)) {
+                hashes[keyIndex] =
+                        KeyBloomFilter.hashKey(keys.data(), getKeyStart(keyIndex), getKeyStart(keyIndex + 1));
+                keyIndexes[remainingCount++] = keyIndex;
+            }
+        }
     }
 
     /**
@@ -109,17 +103,8 @@ public final class KeyResolver {
     }
 
     private Result searchRuns(List<SortedRun> runs) {
-        for (SortedRun run : runs) {
-            for (int start = 0; start < remainingCount; start += GROUP_SIZE) {
-                int groupSize = findPages(run, start, Math.min(remainingCount, start + GROUP_SIZE));
-                searchPages(run, applyFilters(run, groupSize));
-            }
-            int count = remainingCount;
-            remainingCount = 0;
-            for (int index = 0; index < count; index++) {
-                remainingKeys[remainingCount] = remainingKeys[index];
-                remainingCount += result.rows[remainingKeys[index]] == null ? 1 : 0;
-            }
+        for (int runIndex = 0; runIndex < runs.size() && remainingCount > 0; runIndex++) {
+            searchRun(runs.get(runIndex));
         }
         result.skippedSearches.removeIf(search -> result.rows[search.keyIndex] != null);
         return result;
@@ -129,111 +114,110 @@ public final class KeyResolver {
         return keys.offsets()[keyIndex];
     }
 
-    /** Makes those of {@code remainingKeys[start, end)} that have a page to search the group, and returns its size. */
-    private int findPages(SortedRun run, int start, int end) {
-        System.arraycopy(remainingKeys, start, keyIndexes, 0, end - start);
-        run.findPages(keys, keyIndexes, end - start, isAscending, runPages);
+    private void searchRun(SortedRun run) {
+        countBoundaries(run.pageDirectory);
+        Arrays.fill(rowIndexes, 0, remainingCount, -1);
+        int runEnd = findPosition(0, run.getPageCount() + 1);
+        for (int start = findPosition(0, 1), end; start < runEnd; start = end) {
+            int runPage = pageIndexes[start] - 1;
+            BaseFile file = run.getFile(runPage);
+            int firstCount = runPage - run.getPageIndex(runPage) + 1;
+            end = findPosition(start, firstCount + file.reader.getPageCount());
+            for (int position = start; position < end; position++) {
+                pageIndexes[position] -= firstCount;
+            }
+            searchFile(file, start, end);
+        }
         int count = 0;
-        for (int position = 0, endPosition; position < end - start; position = endPosition) {
-            endPosition = findPageEnd(position, end - start);
-            int runPage = runPages[position];
-            if (runPage >= 0 && preparePage(run.getFile(runPage), run.getPageIndex(runPage), position, endPosition)) {
-                for (int source = position; source < endPosition; source++) {
-                    keyIndexes[count] = keyIndexes[source];
-                    groupHashes[count] = hashes[keyIndexes[source]];
-                    runPages[count++] = runPage;
+        for (int position = 0; position < remainingCount; position++) {
+            keyIndexes[count] = keyIndexes[position];
+            count += rowIndexes[position] >>> 31;
+        }
+        remainingCount = count;
+    }
+
+    /** Sets pageIndexes to the number of boundaries up to each remaining key, and orders the keys by that. */
+    private void countBoundaries(KeyDirectory directory) {
+        if (wordDirectory == null || !directory.hasSameWords(wordDirectory)) {
+            wordDirectory = directory;
+            for (int position = 0; position < remainingCount; position++) {
+                int keyIndex = keyIndexes[position];
+                directoryWords[keyIndex] =
+                        directory.readWord(keys.data(), getKeyStart(keyIndex), getKeyStart(keyIndex + 1));
+            }
+        }
+        if (directory.countKeysUpTo(
+                keys.data(), keys.offsets(), directoryWords, keyIndexes, remainingCount, pageIndexes)) {
+            return;
+        }
+        long[] entries = new long[remainingCount];
+        Arrays.setAll(entries, position -> (long) pageIndexes[position] << Integer.SIZE | keyIndexes[position]);
+        Arrays.sort(entries);
+        for (int position = 0; position < remainingCount; position++) {
+            pageIndexes[position] = (int) (entries[position] >>> Integer.SIZE);
+            keyIndexes[position] = (int) entries[position];
+        }
+    }
+
+    /** Returns the first position from {@code start} on whose element of pageIndexes is at least minValue. */
+    private int findPosition(int start, int minValue) {
+        int position = start;
+        for (int length = remainingCount - start + 1; length > 1; length -= length >>> 1) {
+            position += pageIndexes[position + (length >>> 1) - 1] < minValue ? length >>> 1 : 0;
+        }
+        return position;
+    }
+
+    /** Searches the keys at the positions [start, end), except in the pages that must be skipped. */
+    private void searchFile(BaseFile file, int start, int end) {
+        boolean isLocal = file.isKeyIndexLocal();
+        int searchStart = start;
+        for (int position = start; position < end && !(isLocal && file.unresolvedPages.isEmpty()); position++) {
+            int pageIndex = pageIndexes[position];
+            if (mayBlock) {
+                if (position == start || pageIndex != pageIndexes[position - 1]) {
+                    file.prefetchKeyPage(pageIndex);
+                }
+            } else if (!isLocal || file.unresolvedPages.containsPage(pageIndex)) {
+                searchPages(file, searchStart, position);
+                searchStart = position + 1;
+                if (!isLocal || cursor.mightContain(file, pageIndex, hashes[keyIndexes[position]])) {
+                    result.skippedSearches.add(new SkippedSearch(keyIndexes[position], file, pageIndex));
                 }
             }
         }
-        return count;
+        searchPages(file, searchStart, end);
     }
 
-    /** Returns the end of the positions from {@code position} on that have the same page. */
-    private int findPageEnd(int position, int count) {
-        int endPosition = position + 1;
-        while (endPosition < count && runPages[endPosition] == runPages[position]) {
-            endPosition++;
+    /** Leaves a row in rowIndexes only for the keys that are finished. */
+    private void searchPages(BaseFile file, int start, int end) {
+        if (start == end) {
+            return;
         }
-        return endPosition;
-    }
-
-    /** Returns false if the page is skipped for the keys at [position, endPosition). */
-    private boolean preparePage(BaseFile file, int pageIndex, int position, int endPosition) {
-        if (mayBlock) {
-            file.prefetchKeyPage(pageIndex);
-        } else if (!file.isKeyIndexLocal() || file.unresolvedPages.containsPage(pageIndex)) {
-            for (int skipped = position; skipped < endPosition; skipped++) {
-                if (!file.isKeyIndexLocal() || cursor.mightContain(file, pageIndex, hashes[keyIndexes[skipped]])) {
-                    result.skippedSearches.add(new SkippedSearch(keyIndexes[skipped], file, pageIndex));
-                }
-            }
-            return false;
-        }
-        return true;
-    }
-
-    /** Removes the keys that their page's filter rejects from the group, and returns its new size. */
-    private int applyFilters(SortedRun run, int count) {
-        for (int position = 0, endPosition; position < count; position = endPosition) {
-            endPosition = findPageEnd(position, count);
-            KeyIndexPage page = run.getKeyIndexPage(runPages[position]);
-            if (page != null && KeyBloomFilter.readsSingleBlocks(page, endPosition - position)) {
-                for (int next = position; next < endPosition; next++) {
-                    long offset = KeyBloomFilter.locateBlock(page, groupHashes[next]);
-                    run.getFile(runPages[next]).source.addToPrefetch(offset, KeyBloomFilter.BLOCK_BYTES, prefetch);
-                }
+        if (!cursor.tryFindRows(file, searcher, start, end)) {
+            for (int position = start; position < end; position++) {
+                int keyIndex = keyIndexes[position];
+                rowIndexes[position] = cursor.findRowInPage(
+                        file, pageIndexes[position], keys.data(), getKeyStart(keyIndex), getKeyStart(keyIndex + 1));
             }
         }
-        prefetch.loadRanges();
-        long passedBits = 0;
-        for (int position = 0, endPosition; position < count; position = endPosition) {
-            endPosition = findPageEnd(position, count);
-            int runPage = runPages[position];
-            passedBits |= cursor.testHashes(
-                    run.getFile(runPage), run.getPageIndex(runPage), groupHashes, position, endPosition);
-        }
-        int passedCount = 0;
-        for (; passedBits != 0; passedBits &= passedBits - 1) {
-            int position = Long.numberOfTrailingZeros(passedBits);
-            keyIndexes[passedCount] = keyIndexes[position];
-            runPages[passedCount++] = runPages[position];
-        }
-        return passedCount;
-    }
-
-    private void searchPages(SortedRun run, int count) {
-        for (int position = 0; position < count; position++) {
-            KeyIndexPage page = run.getKeyIndexPage(runPages[position]);
-            if (page != null && (position == 0 || runPages[position] != runPages[position - 1])) {
-                run.getFile(runPages[position])
-                        .source
-                        .addToPrefetch(page.getHeaderOffset(), page.headerLength(), prefetch);
+        // This loop overlaps the cache misses in the bitmap.
+        long loadedBits = 0;
+        for (int position = start; position < end; position++) {
+            int rowInPage = rowIndexes[position];
+            if (rowInPage >= 0) {
+                int rowIndex = file.reader.getPageStartRow(pageIndexes[position]) + rowInPage;
+                rowIndexes[position] = rowIndex;
+                loadedBits += file.visibleBits[rowIndex >>> 6];
             }
         }
-        prefetch.loadRanges();
-        for (int position = 0; position < count; position++) {
-            int keyIndex = keyIndexes[position];
-            int runPage = runPages[position];
-            cursor.prefetchBlock(
-                    run.getFile(runPage),
-                    run.getPageIndex(runPage),
-                    keys.data(),
-                    getKeyStart(keyIndex),
-                    getKeyStart(keyIndex + 1),
-                    prefetch);
-        }
-        prefetch.loadRanges();
-        for (int position = 0; position < count; position++) {
-            int keyIndex = keyIndexes[position];
-            BaseFile file = run.getFile(runPages[position]);
-            int pageIndex = run.getPageIndex(runPages[position]);
-            rowIndexes[position] =
-                    cursor.findRow(file, pageIndex, keys.data(), getKeyStart(keyIndex), getKeyStart(keyIndex + 1));
-        }
-        for (int position = 0; position < count; position++) {
-            BaseFile file = run.getFile(runPages[position]);
-            if (rowIndexes[position] >= 0 && (findsHiddenRows || file.isVisible(rowIndexes[position]))) {
-                result.rows[keyIndexes[position]] = new RowReference(file, rowIndexes[position]);
+        Keys.keepLoads(loadedBits);
+        for (int position = start; position < end; position++) {
+            int rowIndex = rowIndexes[position];
+            if (rowIndex >= 0 && (findsHiddenRows || file.isVisible(rowIndex))) {
+                result.rows[keyIndexes[position]] = new RowReference(file, rowIndex);
+            } else {
+                rowIndexes[position] = -1;
             }
         }
     }

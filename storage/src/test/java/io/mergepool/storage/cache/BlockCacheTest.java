@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.reflect.Reflection;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.format.RangeBatch;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.encoding.Bytes;
 import io.mergepool.protocol.FileMetadata;
@@ -123,6 +124,17 @@ final class BlockCacheTest {
         byte[] target = new byte[length];
         source.read(position, target, 0, length);
         assertThat(Arrays.mismatch(target, 0, length, contents.get(file.getName()), position, position + length))
+                .isEqualTo(-1);
+    }
+
+    /** Reads the range in two parts of one batch. */
+    private void verifyBatch(FileMetadata file, CachedFile source, int position, int length) {
+        RangeBatch ranges = new RangeBatch(2);
+        ranges.addRange(position, length / 2);
+        ranges.addRange(position + length / 2, length - length / 2);
+        source.readRanges(ranges);
+        byte[] content = contents.get(file.getName());
+        assertThat(Arrays.mismatch(ranges.getData(), 0, length, content, position, position + length))
                 .isEqualTo(-1);
     }
 
@@ -260,6 +272,7 @@ final class BlockCacheTest {
             for (int index = 0; index < 10; index++) {
                 int length = random.nextInt(2 * BLOCK_BYTES - 5);
                 verifyRange(file, source, random.nextInt((int) file.getSizeBytes() - length + 1), length);
+                verifyBatch(file, source, random.nextInt((int) file.getSizeBytes() - 2000), 2000);
             }
             switch (random.nextInt(20)) {
                 case 0 -> cache.invalidateFile(file);
@@ -411,14 +424,19 @@ final class BlockCacheTest {
         verifyFile(file, cache.openFile(file));
     }
 
-    @Test
-    void readsTheRightBytesWhileTheFileIsTruncated() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsTheRightBytesWhileTheFileIsTruncated(boolean readsBatches) throws IOException {
         FileMetadata file = storeFile("file", 8, 2);
         CachedFile source = loadFile(file);
         for (int round = 0; round < 20; round++) {
             // Compiled code reports a fault in another way than the interpreter.
             for (int position = 0; position < 100_000; position++) {
-                verifyRange(file, source, 3 * position, 100);
+                if (readsBatches) {
+                    verifyBatch(file, source, 3 * position, 100);
+                } else {
+                    verifyRange(file, source, 3 * position, 100);
+                }
             }
             awaitWriter();
             try (FileChannel channel = FileChannel.open(directory.resolve("blocks"), StandardOpenOption.WRITE)) {

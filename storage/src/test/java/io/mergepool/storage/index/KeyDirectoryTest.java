@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class KeyDirectoryTest {
     private final Random random = new Random(1);
 
-    /** Some keys tie in the 14 bytes after the prefix. */
+    /** Some keys tie in the 8 bytes after the prefix. */
     private String createKey(String prefix) {
         return prefix + random.nextInt(4) + (random.nextBoolean() ? "-".repeat(16) : "") + random.nextInt(100);
     }
@@ -39,19 +39,30 @@ class KeyDirectoryTest {
                 .toArray();
         Arrays.parallelPrefix(offsets, Integer::sum);
 
+        long[] words = IntStream.range(0, keys.size())
+                .mapToLong(index -> directory.readWord(data, offsets[index], offsets[index + 1]))
+                .toArray();
+
         for (int start = 0; start < keys.size(); start++) {
-            int[] keyIndexes = IntStream.range(start, Math.min(keys.size(), start + 1 + random.nextInt(64)))
-                    .toArray();
+            int[] keyIndexes = start % 2 == 0
+                    ? IntStream.range(start, Math.min(keys.size(), start + 1 + random.nextInt(64)))
+                            .toArray()
+                    : random.ints(1 + random.nextInt(8), 0, keys.size()).toArray();
             int[] expectedCounts = Arrays.stream(keyIndexes)
                     .map(index -> (int) boundaries.stream()
                             .filter(boundary -> boundary.compareTo(keys.get(index)) <= 0)
                             .count())
                     .toArray();
-            for (boolean isAscending : new boolean[] {false, true}) {
-                int[] counts = new int[keyIndexes.length];
-                directory.countKeysUpTo(data, offsets, keyIndexes, keyIndexes.length, isAscending, counts);
-                assertThat(counts).isEqualTo(expectedCounts);
-            }
+            int[] counts = new int[keyIndexes.length];
+
+            boolean isAscending = directory.countKeysUpTo(data, offsets, words, keyIndexes, keyIndexes.length, counts);
+
+            assertThat(counts).isEqualTo(expectedCounts);
+            assertThat(isAscending)
+                    .isEqualTo(
+                            Arrays.equals(counts, IntStream.of(counts).sorted().toArray()));
+            assertThat(directory.countKeysUpTo(data, offsets[keyIndexes[0]], offsets[keyIndexes[0] + 1]))
+                    .isEqualTo(expectedCounts[0]);
         }
     }
 }
