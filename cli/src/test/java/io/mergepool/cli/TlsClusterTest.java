@@ -1,5 +1,6 @@
 package io.mergepool.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.cluster.LocalCluster;
@@ -9,6 +10,9 @@ import io.mergepool.common.TlsSettings;
 import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
@@ -29,6 +33,8 @@ import org.junit.jupiter.api.io.TempDir;
 class TlsClusterTest {
     private static final String KEY_STORE_PASSWORD = "test-password";
     private static final String LISTEN_STATE = "0A";
+    private static final int POSTGRES_TLS_REQUEST = 80_877_103;
+    private static final int POSTGRES_PROTOCOL_VERSION = 3 << 16;
 
     @TempDir
     Path directory;
@@ -48,11 +54,15 @@ class TlsClusterTest {
             cluster.compactOrders(tenantName);
             assertThat(cluster.readOrders(tenantName)).isEqualTo(model.formatCsv());
 
+            List<Integer> postgresPorts = processes.listPostgresUris().stream()
+                    .map(uri -> URI.create(uri).getPort())
+                    .toList();
+            assertThat(postgresPorts).isNotEmpty().allSatisfy(TlsClusterTest::checkPlaintextStartupIsRefused);
             assertThat(processes.listProcesses())
                     .allSatisfy(process -> assertThat(listListeningPorts(process.pid()))
                             .as(process.name())
                             .isNotEmpty()
-                            .allSatisfy(port -> completeHandshake(tls, port)));
+                            .allSatisfy(port -> completeHandshake(tls, port, postgresPorts.contains(port))));
 
             Path tokenFile = directory.resolve("token");
             PrivateFiles.writeText(tokenFile, processes.loadTenantToken(tenantName));
@@ -73,12 +83,42 @@ class TlsClusterTest {
                 Stream.concat(arguments.stream(), Stream.of(flag)).toArray(String[]::new));
     }
 
-    private static void completeHandshake(TlsSettings tls, int port) throws IOException {
-        try (SSLSocket socket = (SSLSocket)
-                tls.createJdkClientContext().getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), port)) {
-            socket.setSoTimeout(30_000);
-            socket.startHandshake();
+    private static void completeHandshake(TlsSettings tls, int port, boolean isPostgres) throws IOException {
+        try (Socket socket = openSocket(port)) {
+            if (isPostgres) {
+                socket.getOutputStream()
+                        .write(ByteBuffer.allocate(8)
+                                .putInt(8)
+                                .putInt(POSTGRES_TLS_REQUEST)
+                                .array());
+                assertThat(socket.getInputStream().read()).isEqualTo('S');
+            }
+            try (SSLSocket tlsSocket = (SSLSocket)
+                    tls.createJdkClientContext().getSocketFactory().createSocket(socket, "127.0.0.1", port, true)) {
+                tlsSocket.startHandshake();
+            }
         }
+    }
+
+    private static void checkPlaintextStartupIsRefused(int port) throws IOException {
+        byte[] parameters = "user\0shop\0\0".getBytes(UTF_8);
+        int length = 8 + parameters.length;
+        try (Socket socket = openSocket(port)) {
+            socket.getOutputStream()
+                    .write(ByteBuffer.allocate(length)
+                            .putInt(length)
+                            .putInt(POSTGRES_PROTOCOL_VERSION)
+                            .put(parameters)
+                            .array());
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .contains("The server requires TLS");
+        }
+    }
+
+    private static Socket openSocket(int port) throws IOException {
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
+        socket.setSoTimeout(30_000);
+        return socket;
     }
 
     /** Finds the ports from the kernel, so that a listener that the cluster does not report is checked too. */
