@@ -25,11 +25,14 @@ import io.mergepool.storage.cache.FileCache;
 import io.mergepool.store.InMemoryObjectStore;
 import io.mergepool.store.ObjectStore;
 import io.mergepool.store.StoreHealth;
+import io.mergepool.store.TransferClass;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -55,6 +58,9 @@ final class TestGroup implements AutoCloseable {
 
     /** The nodes that have called {@link FileCache#eraseClosedFiles}. */
     final Set<String> erasedCacheNodeNames = ConcurrentHashMap.newKeySet();
+
+    /** Whether the store takes, like a full blob service, only replacements and small new objects that may use its reserve. */
+    volatile boolean isStoreFull;
 
     Supplier<MemoryManager> memoryFactory = MemoryManager::createUnlimited;
 
@@ -211,7 +217,8 @@ final class TestGroup implements AutoCloseable {
             if (method.getReturnType() == StoreHealth.class) {
                 return health;
             }
-            if (deniedNodeNames.contains(nodeName) && method.getReturnType() == CompletableFuture.class) {
+            if ((deniedNodeNames.contains(nodeName) && method.getReturnType() == CompletableFuture.class)
+                    || (isStoreFull && needsFreeSpace(method.getName(), arguments))) {
                 return CompletableFuture.failedFuture(
                         new MergepoolException(ErrorCode.PERMISSION_DENIED, "AccessDenied"));
             }
@@ -224,6 +231,12 @@ final class TestGroup implements AutoCloseable {
             }
             return method.invoke(store, arguments);
         });
+    }
+
+    private static boolean needsFreeSpace(String methodName, Object[] arguments) {
+        return (methodName.equals("put") || methodName.equals("putIfAbsent"))
+                && (((ByteBuffer) arguments[1]).remaining() > TransferClass.MAX_CONTROL_BYTES
+                        || Arrays.asList(arguments).contains(TransferClass.CRITICAL));
     }
 
     static void assertFails(ErrorCode expectedCode, ThrowingCallable call) {

@@ -126,7 +126,6 @@ class FullStoreTest {
     }
 
     @Test
-    @ExpectedFailure("The manifests of new shards use the share of the reserve that a node's start needs")
     void startsNodeAfterManyShardCreations() {
         limitControlObjects(50);
 
@@ -140,7 +139,6 @@ class FullStoreTest {
     }
 
     @Test
-    @ExpectedFailure("Each truncation logs a claim in the reserve, and the checkpoint of 150 shards does not fit in it")
     void startsNodeAfterManyTruncations() {
         IntStream.range(0, 150).forEach(index -> script.createShard(createOtherShardId(index), "tenant"));
         script.createTable();

@@ -196,8 +196,9 @@ public final class RetryingStore implements AutoCloseable {
      * Like {@link #writeConditionally} for a {@code key} that must not exist, but the result is empty once the store refuses
      * an attempt because it is full or denies access. An earlier attempt may then still land.
      */
-    public CompletableFuture<Optional<WriteResult>> createUnlessRefused(String key, byte[] body) {
-        return retries.createRequest(() -> writeOnce(key, body, null, TransferClass.CONTROL)
+    public CompletableFuture<Optional<WriteResult>> createUnlessRefused(
+            String key, byte[] body, TransferClass smallUploadClass) {
+        return retries.createRequest(() -> writeOnce(key, body, null, smallUploadClass)
                         .thenApply(Optional::of)
                         .exceptionallyCompose(RetryingStore::ignoreRefusal))
                 .setHedging(writeHedging, body.length)

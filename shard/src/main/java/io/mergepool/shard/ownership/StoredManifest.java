@@ -17,6 +17,7 @@ import io.mergepool.shard.BucketLayout;
 import io.mergepool.store.ObjectStore.StoredObject;
 import io.mergepool.store.RetryingStore;
 import io.mergepool.store.StoredMessages;
+import io.mergepool.store.TransferClass;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -101,12 +102,18 @@ public record StoredManifest(Manifest manifest, String etag, StoredManifestVersi
         return !manifest.getIsDropped() && version.supersedesManifest(manifest);
     }
 
-    /** Does nothing if the shard already has a manifest. */
+    /** Does nothing if the shard already has a manifest. Fails with UNAVAILABLE on a full store, and takes nothing of its reserve. */
     public static CompletableFuture<Void> createManifest(RetryingStore store, Manifest manifest) {
         byte[] body =
                 StoredMessages.encodeMessage(manifest.toBuilder().setVersion(1).build());
-        return store.writeConditionally(BucketLayout.getManifestKey(manifest.getShard()), body, null)
-                .thenAccept(_ -> {});
+        return store.createUnlessRefused(BucketLayout.getManifestKey(manifest.getShard()), body, TransferClass.CRITICAL)
+                .thenAccept(result -> {
+                    if (result.isEmpty()) {
+                        throw new MergepoolException(
+                                ErrorCode.UNAVAILABLE,
+                                "The object store is full or denies access, and has refused the manifest of a new shard");
+                    }
+                });
     }
 
     /**

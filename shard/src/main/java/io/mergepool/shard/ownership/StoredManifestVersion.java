@@ -110,7 +110,8 @@ record StoredManifestVersion(
                         StoredMessages.encodeMessage(
                                 usesReserve && SafetyRule.FLUSH_CREATES_VERSION_RECORD_IN_FULL_STORE.isEnforced()
                                         ? next
-                                        : addPadding(next)))
+                                        : addPadding(next)),
+                        TransferClass.CONTROL)
                 : store.writeConditionally(key, StoredMessages.encodeMessage(next), etag)
                         .thenApply(Optional::of);
     }

@@ -24,12 +24,14 @@ final class CatalogAdmission {
     private final LeaderCatalog catalog;
     private final SlotPipeline pipeline;
     private final TableEditLogger tableEdits;
+    private final ReserveGuard reserve;
 
     CatalogAdmission(LeaderTerm term, LeaderCatalog catalog, SlotPipeline pipeline, TableEditLogger tableEdits) {
         this.term = term;
         this.catalog = catalog;
         this.pipeline = pipeline;
         this.tableEdits = tableEdits;
+        this.reserve = new ReserveGuard(term);
     }
 
     long getCommittedVersion() {
@@ -59,6 +61,10 @@ final class CatalogAdmission {
         Optional<CatalogChange> change = CatalogEditor.evaluateEdit(
                 latest, record.getTenantName(), record.getTenantId(), request.getCatalogEdit());
         change.ifPresent(present -> present.getTenant().getTablesList().forEach(this::checkLogEnd));
+        CatalogEdit edit = request.getCatalogEdit();
+        if (edit.hasDropPartitions() || edit.hasSetRetention() || (edit.hasDropTable() && change.isEmpty())) {
+            reserve.checkShare();
+        }
         return change;
     }
 

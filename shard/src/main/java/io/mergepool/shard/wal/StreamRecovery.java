@@ -15,6 +15,7 @@ import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
 import io.mergepool.store.ObjectStore.StoredObject;
 import io.mergepool.store.StoredMessages;
+import io.mergepool.store.TransferClass;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -212,7 +213,8 @@ final class StreamRecovery {
     private CompletableFuture<Void> createMissingObject(String key, long slot) {
         return term.slots
                 .readSlot(slot)
-                .thenCompose(content -> term.store.createUnlessRefused(key, StoredMessages.encodeMessage(content)))
+                .thenCompose(content -> term.store.createUnlessRefused(
+                        key, StoredMessages.encodeMessage(content), TransferClass.CONTROL))
                 .handle((_, _) -> null);
     }
 
