@@ -12,7 +12,6 @@ import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.store.TransferClass;
 import io.mergepool.testsupport.DetectsRemoval;
-import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

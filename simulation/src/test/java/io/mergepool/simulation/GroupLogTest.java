@@ -390,7 +390,7 @@ class GroupLogTest {
         assertThat(script.cluster.bucket.readObject(slotKey)).isEmpty();
     }
 
-    @DetectsRemoval(SafetyRule.REFUSED_SLOT_ENDS_TERM)
+    @DetectsRemoval({SafetyRule.REFUSED_SLOT_ENDS_TERM, SafetyRule.SLOTS_STAY_SMALL_WHILE_STORE_IS_FULL})
     void takesOverAndDropsManyShardsInFullStoreAndResumesWrites() {
         List<ShardId> shards = IntStream.range(0, 600)
                 .mapToObj(index -> SHARD.toBuilder().setShardIndex(index).build())

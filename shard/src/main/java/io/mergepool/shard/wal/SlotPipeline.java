@@ -201,6 +201,14 @@ final class SlotPipeline {
         long sizeBytes = entry.getRows().size() + entry.getSchema().getSerializedSize() + ENTRY_OVERHEAD_BYTES;
         addBytes(sizeBytes, mayUseReserve(entry));
         openSlot.rowCount += entry.getRowCount();
+        // A takeover sends the entries of many shards at once. The entries of a record stay in one slot.
+        if (entry.getAttachment() != 0
+                && openSlot.sizeBytes >= FULL_STORE_SLOT_BYTES
+                && openSlot.rowCount == 0
+                && term.findRefusal().isPresent()
+                && SafetyRule.SLOTS_STAY_SMALL_WHILE_STORE_IS_FULL.isEnforced()) {
+            sealSlot(false);
+        }
     }
 
     /**
