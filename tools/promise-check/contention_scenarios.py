@@ -36,7 +36,9 @@ def check_guarded_subqueries(client: StatementClient, is_stopped: threading.Even
         )
 
         for step in count_steps(30, is_stopped):
-            statements = [f"UPDATE {table} SET counter = {clause}" for clause in random.choices(clauses, k=WRITER_COUNT)]
+            statements = [
+                f"UPDATE {table} SET counter = {clause}" for clause in random.choices(clauses, k=WRITER_COUNT)
+            ]
             for result in pool.map(client.execute_statement, statements):
                 client.check_value("row_count", [[len(keys)]], result)
             sql = f"SELECT count(*) FROM {table} WHERE counter = {step * WRITER_COUNT}"
