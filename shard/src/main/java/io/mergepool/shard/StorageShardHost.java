@@ -22,6 +22,7 @@ import io.mergepool.protocol.ShardBacklogSizes;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.SyntheticJobs;
 import io.mergepool.shard.bulk.BulkCommit;
+import io.mergepool.shard.bulk.BulkCommits;
 import io.mergepool.shard.catalog.TenantCatalogs;
 import io.mergepool.shard.compaction.ShardCompaction;
 import io.mergepool.shard.ledger.LedgerStates;
@@ -45,7 +46,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -64,7 +64,7 @@ public final class StorageShardHost implements ShardHost {
     /** Calls other than writes, which fail if the host ends first. */
     private final Map<Long, CompletableFuture<?>> pendingCalls = new LinkedHashMap<>();
 
-    private final AtomicLong lastBulkNumber = new AtomicLong();
+    private final BulkCommits bulkCommits;
     private volatile NodeStatus status;
     private long lastCallNumber;
     private boolean isStopping;
@@ -72,6 +72,7 @@ public final class StorageShardHost implements ShardHost {
     public StorageShardHost(ShardHostConfiguration configuration, ShardHostEnvironment environment) {
         context = new HostContext(configuration, environment);
         shards = new ShardSet(context);
+        this.bulkCommits = new BulkCommits(context, this::callAsync, shards.log);
 
         status = createStatus();
         context.metrics.registerGauges(this::getStatus, this::isLeaseValid);
@@ -278,8 +279,7 @@ public final class StorageShardHost implements ShardHost {
 
     @Override
     public BulkCommit createBulkCommit(int streamIndex, String tenantName) {
-        return new BulkCommit(
-                context, this::callAsync, shards.log, streamIndex, tenantName, lastBulkNumber.incrementAndGet());
+        return bulkCommits.createBulkCommit(streamIndex, tenantName);
     }
 
     @Override

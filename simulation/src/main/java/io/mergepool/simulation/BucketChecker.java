@@ -27,6 +27,7 @@ import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.ShardHostConfiguration;
 import io.mergepool.shard.compaction.KeyRanges;
 import io.mergepool.shard.ledger.LedgerStates;
+import io.mergepool.shard.wal.ShardLog;
 import io.mergepool.simulation.InvariantViolation.Invariant;
 import io.mergepool.storage.ShardTable;
 import io.mergepool.store.ObjectStore.ObjectSummary;
@@ -70,6 +71,7 @@ final class BucketChecker implements SimulatedBucket.Listener {
     private final Map<String, ShardHistory> historiesByKey = new TreeMap<>();
     private final Set<String> liveNames = new HashSet<>();
     private final Set<String> retiredNames = new HashSet<>();
+    private final Set<ShardId> editedShards = new HashSet<>();
     private final Set<String> revokedNodeIds = new HashSet<>();
     /** The earliest simulated time at which an observer may consider each stored lease expired. */
     private final Map<String, Long> expiryNanosByNodeId = new TreeMap<>();
@@ -78,6 +80,7 @@ final class BucketChecker implements SimulatedBucket.Listener {
     private final Map<Integer, NavigableMap<Long, SlotDrops>> dropsByStream = new TreeMap<>();
 
     private int installCount;
+    private boolean trustsBulkCommits;
 
     BucketChecker(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -95,7 +98,7 @@ final class BucketChecker implements SimulatedBucket.Listener {
         return historiesByKey.getOrDefault(BucketLayout.getManifestKey(shard), new ShardHistory()).tenantName;
     }
 
-    /** A release does not wait for an install that is being prepared. That may then fail to read its outputs, and is ignored. */
+    /** Neither a release nor a table edit waits for an install that is being prepared. That may then fail to read its outputs, and is ignored. */
     boolean isAbandonedOutput(String name) {
         return name.endsWith(".parquet")
                 && !liveNames.contains(name)
@@ -105,7 +108,8 @@ final class BucketChecker implements SimulatedBucket.Listener {
                         .anyMatch(manifest -> {
                             String prefix = BucketLayout.getFilePrefix(manifest.getShard());
                             return name.startsWith(prefix)
-                                    && BucketLayout.parseEpoch(prefix, name) < manifest.getEpoch();
+                                    && (BucketLayout.parseEpoch(prefix, name) < manifest.getEpoch()
+                                            || editedShards.contains(manifest.getShard()));
                         });
     }
 
@@ -114,6 +118,11 @@ final class BucketChecker implements SimulatedBucket.Listener {
                 .computeIfAbsent(BucketLayout.getManifestKey(shard), _ -> new ShardHistory())
                 .expectedBulkChanges
                 .addAll(changes);
+    }
+
+    /** Takes the rows after each bulk commit from its manifest, for a client that checks them by queries. */
+    void trustBulkCommits() {
+        trustsBulkCommits = true;
     }
 
     boolean isRevoked(String nodeId) {
@@ -169,6 +178,9 @@ final class BucketChecker implements SimulatedBucket.Listener {
         SlotDrops drops = new SlotDrops(matcher.group(2), ArrayListMultimap.create());
         for (LogSection section :
                 StoredMessages.decodeMessage(key, body, LogSlot.parser()).getSectionsList()) {
+            if (section.getEntriesList().stream().anyMatch(ShardLog::isTableEdit)) {
+                editedShards.add(section.getShard());
+            }
             section.getEntriesList().stream()
                     .filter(entry -> entry.getKind() == LogEntry.Kind.DROP_PARTITIONS)
                     .forEach(entry -> drops.ranges().put(section.getShard(), entry.getPartitions()));
@@ -279,6 +291,11 @@ final class BucketChecker implements SimulatedBucket.Listener {
             if (added.removeAll(bulkFiles)) {
                 TestTable.applyChanges(history.rows, history.expectedBulkChanges);
                 history.expectedBulkChanges.clear();
+                simulator.recordEvent("bulk commit applied", "");
+                if (trustsBulkCommits) {
+                    history.rows.clear();
+                    history.rows.putAll(readFiles(manifest, FileMetadata.getDefaultInstance()));
+                }
             }
             installCount += cluster.attemptChecker.checkInstalls(removed, added, hasDrop);
             checkFiles(history, FileMetadata.getDefaultInstance());
@@ -290,24 +307,30 @@ final class BucketChecker implements SimulatedBucket.Listener {
 
     /** Bitmaps can hide a wrongly dropped tombstone until the next restart, so this restarts after every swap. */
     private void checkFiles(ShardHistory history, FileMetadata visibility) {
-        Manifest manifest = history.manifest;
+        Map<Long, TestTable.Row> rows = readFiles(history.manifest, visibility);
+        simulator.checkInvariant(
+                rows.equals(history.rows),
+                Invariant.FILES_EQUAL_REFERENCE,
+                () -> "manifest version %d: %s"
+                        .formatted(history.manifest.getVersion(), Maps.difference(history.rows, rows)));
+    }
+
+    private Map<Long, TestTable.Row> readFiles(Manifest manifest, FileMetadata visibility) {
         try (ShardTable table = ShardTable.open(
                 TableSchema.fromMessage(manifest.getSchema()),
                 manifest.getFilesList(),
                 visibility,
                 new BucketFileCache(bucket, _ -> {}))) {
-            Map<Long, TestTable.Row> rows = TestTable.readRows(simulator, table.acquireSnapshot());
-            simulator.checkInvariant(
-                    rows.equals(history.rows),
-                    Invariant.FILES_EQUAL_REFERENCE,
-                    () -> "manifest version %d: %s"
-                            .formatted(manifest.getVersion(), Maps.difference(history.rows, rows)));
+            return TestTable.readRows(simulator, table.acquireSnapshot());
         }
     }
 
     @Override
     public void handleDelete(String key) {
         simulator.checkInvariant(!liveNames.contains(key), Invariant.NO_LIVE_FILE_DELETED, () -> key);
+        if (SimulatedCluster.isStagedFile(key)) {
+            return;
+        }
         for (SimulatedNode node : cluster.getNodes()) {
             simulator.checkInvariant(
                     !node.isReading(key),

@@ -46,9 +46,10 @@ final class RandomScenario {
     private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(10);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
-    /** Longer than the clients write, and short enough for the final merge. */
+    /** Longer than the clients write. */
     private static final Duration UNREACHED_TOMBSTONE_RETENTION = Duration.ofSeconds(100);
 
+    private static final long SMALL_BACKLOG_BYTES = 4000;
     private static final long FIRST_TABLE_ID = 7;
     private static final long MAX_QUERY_MILLIS = 25_000;
     private static final long MAX_RESTART_MILLIS = 10_000;
@@ -76,14 +77,22 @@ final class RandomScenario {
         if (workload == Workload.SHARDS && simulator.drawBoolean(0.25)) {
             table = table.addVersioning(Duration.ofSeconds(simulator.drawElement(List.of(1, 5))));
         }
-        cluster = new SimulatedCluster(simulator, table, drawConfiguration(simulator));
+        cluster = new SimulatedCluster(
+                simulator,
+                table,
+                drawConfiguration(simulator, workload == Workload.STATEMENTS && simulator.drawBoolean(0.3)));
         logChecker = new LogChecker(simulator);
         cluster.bucket.addListener(logChecker);
         placement = new Placement(cluster, references);
     }
 
-    /** Lease and attempt timing are the production defaults. Sizes are tiny, so that every policy rule applies. */
-    private static Function<String, ShardHostConfiguration> drawConfiguration(Simulator simulator) {
+    /**
+     * Lease and attempt timing are the production defaults. Sizes are tiny, so that every policy rule applies.
+     *
+     * @param hasSmallNode whether node1 has too little memory for the backlog of another node, and so leaves shards unloaded
+     */
+    private static Function<String, ShardHostConfiguration> drawConfiguration(
+            Simulator simulator, boolean hasSmallNode) {
         BacklogBound bound = new BacklogBound(
                 simulator.drawElement(List.of(60L, 200L, 2000L)), 1 << 20, simulator.drawElement(List.of(12L, 1000L)));
         LogConfiguration log = new LogConfiguration(
@@ -119,7 +128,9 @@ final class RandomScenario {
                 name,
                 name,
                 StoreLocation.getDefaultInstance(),
-                bound,
+                hasSmallNode && name.equals("node1")
+                        ? new BacklogBound(bound.maxRowCount(), SMALL_BACKLOG_BYTES, bound.maxFileCount())
+                        : bound,
                 ShardHostConfiguration.DEFAULT_LEASE,
                 log,
                 jobs,
@@ -166,6 +177,9 @@ final class RandomScenario {
         simulator.waitUntil(() -> clients.stream().noneMatch(Client::isBusy), RECOVERY_TIMEOUT, this::describeNodes);
         // Delayed requests, pauses and restarts of the fault phase end within this time.
         simulator.advanceTime(Duration.ofMillis(MAX_QUERY_MILLIS));
+        if (workload == Workload.STATEMENTS && cluster.table.schema().versioning() != null) {
+            simulator.advanceTime(UNREACHED_TOMBSTONE_RETENTION);
+        }
         pollUntil(
                 () -> references.stream()
                                 .filter(shard -> !requestFullCompaction(shard))

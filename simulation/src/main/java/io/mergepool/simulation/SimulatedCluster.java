@@ -11,6 +11,7 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.scheduler.Scheduler;
 import io.mergepool.scheduler.SchedulerConfig;
 import io.mergepool.scheduler.autoscale.ExecutorProvider;
+import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.ShardHostConfiguration;
 import java.time.Duration;
 import java.util.Collection;
@@ -79,6 +80,11 @@ final class SimulatedCluster {
         bucket.addListener(manifestDamage);
         schedulerProcess = new SimulatedProcess(simulator, SCHEDULER_NAME);
         schedulerProcess.kill();
+    }
+
+    /** A coordinator aborts its bulk commit by deleting such files, so nothing pins them. */
+    static boolean isStagedFile(String key) {
+        return key.startsWith(BucketLayout.getStagingPrefix(GROUP_NAME));
     }
 
     /** Does nothing while an earlier copy is in use, or while an object is damaged. */

@@ -128,6 +128,10 @@ final class SimulatedExecutor {
                 steps.addAll(MergeStep.computeSteps(cluster.bucket, grant));
             } catch (RuntimeException error) {
                 boolean isMissing = MergepoolException.hasCode(error, ErrorCode.NOT_FOUND);
+                if (isMissing && inputNames.stream().anyMatch(SimulatedCluster::isStagedFile)) {
+                    result.completeExceptionally(error);
+                    return;
+                }
                 simulator.checkInvariant(
                         false,
                         isMissing ? Invariant.NO_PINNED_FILE_DELETED : Invariant.NO_UNEXPECTED_ERROR,

@@ -60,7 +60,10 @@ final class SimulatedNode {
         fileCache = new BucketFileCache(
                 cluster.bucket,
                 name -> simulator.checkInvariant(
-                        !isProtected() || isPrefetched(name) || cluster.bucketChecker.isAbandonedOutput(name),
+                        !isProtected()
+                                || isPrefetched(name)
+                                || SimulatedCluster.isStagedFile(name)
+                                || cluster.bucketChecker.isAbandonedOutput(name),
                         Invariant.NO_PINNED_FILE_DELETED,
                         () -> process.getName() + " read the deleted " + name));
         PoolJobQueue jobQueue = new PoolJobQueue(
@@ -246,8 +249,12 @@ final class SimulatedNode {
         try {
             return Optional.of(host.acquireSnapshot(shard));
         } catch (MergepoolException error) {
-            simulator.checkInvariant(
-                    error.getCode() == ErrorCode.UNAVAILABLE, Invariant.NO_UNEXPECTED_ERROR, error::toString);
+            if (error.getCode() == ErrorCode.RETRY_LATER) {
+                simulator.recordEvent("read of unloaded shard", "");
+            } else {
+                simulator.checkInvariant(
+                        error.getCode() == ErrorCode.UNAVAILABLE, Invariant.NO_UNEXPECTED_ERROR, error::toString);
+            }
             return Optional.empty();
         }
     }

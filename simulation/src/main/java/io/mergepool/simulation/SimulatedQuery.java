@@ -65,10 +65,16 @@ final class SimulatedQuery {
                         read -> read.holdPosition().thenCompose(heldPosition -> acquireSnapshots(read, heldPosition)))
                 : choosePosition(cluster.homeStreams.applyAsInt(shards.getFirst()))
                         .thenCompose(chosenPosition -> scanSnapshots(read -> acquireSnapshots(read, chosenPosition)));
-        return scan.whenComplete((_, _) -> closeReads()).thenApply(_ -> {
-            simulator.recordEvent(reads.size() == 1 ? "query of one owner" : "query of several owners", "");
-            return rowsByShard;
-        });
+        return scan.whenComplete((_, error) -> {
+                    closeReads();
+                    if (error != null && MergepoolException.hasCode(error, ErrorCode.RETRY_LATER)) {
+                        simulator.recordEvent("read of unloaded shard", "");
+                    }
+                })
+                .thenApply(_ -> {
+                    simulator.recordEvent(reads.size() == 1 ? "query of one owner" : "query of several owners", "");
+                    return rowsByShard;
+                });
     }
 
     long getPosition() {

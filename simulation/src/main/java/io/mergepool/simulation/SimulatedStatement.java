@@ -16,6 +16,7 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.TableRead;
 import io.mergepool.protocol.TableWrite;
 import io.mergepool.query.ConflictPolicy;
+import io.mergepool.shard.bulk.BulkCommit;
 import io.mergepool.shard.catalog.StreamCatalog;
 import io.mergepool.shard.catalog.TenantCatalogs;
 import io.mergepool.simulation.TestTable.Row;
@@ -52,6 +53,7 @@ final class SimulatedStatement {
     private final RequestId requestId;
     private final ConflictPolicy policy;
     private boolean usesCatalog = true;
+    private boolean usesBulkCommit;
 
     /** @param shards those that the statement reads. Their tables must be in the tenant's catalog */
     SimulatedStatement(
@@ -104,6 +106,12 @@ final class SimulatedStatement {
                 .setTableId(shard.getTableId())
                 .addShardIndexes(shard.getShardIndex())
                 .build();
+    }
+
+    /** @param usesBulkCommit whether the rows are staged and sorted by the pool, as if they exceeded one record */
+    SimulatedStatement setUsesBulkCommit(boolean usesBulkCommit) {
+        this.usesBulkCommit = usesBulkCommit;
+        return this;
     }
 
     /** Evaluates the statement until it has no conflict. Each evaluation takes {@code evaluationTime} after its query. */
@@ -189,12 +197,35 @@ final class SimulatedStatement {
     }
 
     CompletableFuture<CommitOutcome> commitRequest(CommitRequest request) {
-        return coordinator.host.commitRecord(streamIndex, request, _ -> {}).whenComplete((_, error) -> {
-            if (error != null && isConflict(error)) {
-                cluster.simulator.recordEvent("statement conflict", "");
-                policy.recordConflict();
+        return (usesBulkCommit && request.getWritesCount() > 0 ? commitBulkRows(request) : commitRecord(request))
+                .whenComplete((_, error) -> {
+                    if (error != null && isConflict(error)) {
+                        cluster.simulator.recordEvent("statement conflict", "");
+                        policy.recordConflict();
+                    }
+                });
+    }
+
+    private CompletableFuture<CommitOutcome> commitRecord(CommitRequest request) {
+        return coordinator.host.commitRecord(streamIndex, request, _ -> {});
+    }
+
+    private CompletableFuture<CommitOutcome> commitBulkRows(CommitRequest request) {
+        BulkCommit commit = coordinator.host.createBulkCommit(
+                streamIndex, request.getRecord().getTenantName());
+        CommitRequest.Builder header = request.toBuilder();
+        for (TableWrite.Builder write : header.getWritesBuilderList()) {
+            ShardId.Builder shard = ShardId.newBuilder().setTableId(write.getTableId());
+            for (ShardBatch.Builder batch : write.getBatchesBuilderList()) {
+                var _ = commit.stageRows(
+                        shard.setShardIndex(batch.getShardIndex()).build(),
+                        List.of(batch.getRows().toByteArray()));
+                batch.clearRows();
             }
-        });
+        }
+        return commit.commitRows(
+                        header.build(), cluster.table.schema().versioning() != null, () -> {}, this::commitRecord)
+                .whenComplete((_, _) -> commit.close());
     }
 
     static boolean isConflict(Throwable error) {

@@ -59,6 +59,7 @@ final class StatementClient implements Client {
     private final List<Long> ids;
     private final double statementProbability;
     private final double dropProbability;
+    private final double bulkProbability;
     private final List<Runnable> repeats = new ArrayList<>();
     /** By table id, with the columns whose addition is acknowledged. */
     private final Map<Long, TestTable> tablesById = new HashMap<>();
@@ -83,6 +84,8 @@ final class StatementClient implements Client {
                 .toList();
         this.statementProbability = simulator.drawElement(List.of(0.05, 0.2, 0.4));
         this.dropProbability = simulator.drawElement(List.of(0.0, 0.02, 0.06));
+        this.bulkProbability = simulator.drawElement(List.of(0.0, 0.0, 0.3));
+        cluster.bucketChecker.trustBulkCommits();
         log.setSlotHandler(history::handleCommittedSlot);
     }
 
@@ -273,6 +276,7 @@ final class StatementClient implements Client {
                                     kind == StatementKind.INSERT,
                                     createRequestId(requestNumber),
                                     planner)
+                            .setUsesBulkCommit(simulator.drawBoolean(bulkProbability))
                             .executeStatement(simulator.drawMillis(0, maxEvaluationMillis));
                 },
                 () -> {

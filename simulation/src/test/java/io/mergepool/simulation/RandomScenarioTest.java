@@ -43,6 +43,8 @@ class RandomScenarioTest {
                         "partition dropped",
                         "table truncated",
                         "column added",
+                        "bulk commit applied",
+                        "read of unloaded shard",
                         "late row sent",
                         "row rejected by tombstone",
                         "row accepted after expiry",

@@ -59,19 +59,26 @@ public final class BulkCommit implements AutoCloseable {
     private final int streamIndex;
     private final String tenantName;
     private final String bulkId;
+    private final Runnable closeHandler;
     private final Map<ShardId, List<FileMetadata>> filesByShard = new LinkedHashMap<>();
     private final List<CompletableFuture<Void>> uploads = new ArrayList<>();
     private volatile boolean isClosed;
 
-    /** @param number unique on this node */
-    public BulkCommit(
-            HostContext context, LoopCaller caller, GroupLog log, int streamIndex, String tenantName, long number) {
+    BulkCommit(
+            HostContext context,
+            LoopCaller caller,
+            GroupLog log,
+            int streamIndex,
+            String tenantName,
+            String bulkId,
+            Runnable closeHandler) {
         this.context = context;
         this.caller = caller;
         this.log = log;
         this.streamIndex = streamIndex;
         this.tenantName = tenantName;
-        this.bulkId = context.nodeId + "/" + number;
+        this.bulkId = bulkId;
+        this.closeHandler = closeHandler;
     }
 
     /** Stores {@code encodedBatches}, which have at least one row, as the next rows of {@code shard}. Completes when they are stored. */
@@ -255,6 +262,7 @@ public final class BulkCommit implements AutoCloseable {
     @Override
     public void close() {
         isClosed = true;
+        closeHandler.run();
         List<String> names = filesByShard.values().stream()
                 .flatMap(List::stream)
                 .map(FileMetadata::getName)
