@@ -2,7 +2,6 @@
 
 import unittest
 
-import pyarrow
 from connection import classify_error, convert_late_cancellation, decode_field, encode_field
 from pyarrow import flight
 
