@@ -377,6 +377,7 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
         executor.slotCount = registration.getSlotCount();
         executor.maxOverlappedJobCount = registration.getMaxOverlappedJobCount();
         executor.lastAssignmentId = registration.getLastAssignmentId();
+        executor.isCold = executor.lastAssignmentId == 0;
         for (Assignment assignment : registration.getRunningAssignmentsList()) {
             // Its start time is unknown, but it has run through a reconnection and may be preempted at once.
             jobs.addAssignment(executor, assignment, loop.getNanoTime() - PreemptionRound.MIN_RUN_NANOS);
@@ -411,6 +412,7 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
             }
             executors.removeExecutor(executor);
             jobs.removeExecutor(executor);
+            scheduleDispatch();
         }
     }
 

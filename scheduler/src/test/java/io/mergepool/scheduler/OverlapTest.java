@@ -125,16 +125,31 @@ final class OverlapTest {
     }
 
     @Test
-    void releasesOverlappedJobsOfLostExecutor() {
+    void reassignsOverlappedJobsOfLostExecutorAtOnce() {
         SchedulerFixture.FakeExecutor lostExecutor = fixture.new FakeExecutor("lost", 1, 4);
         submitShortJobs("sale", 4);
         SchedulerFixture.FakeExecutor executor = fixture.new FakeExecutor("executor", 1, 4);
 
         lostExecutor.updates.onError(new IllegalStateException("Connection reset"));
-        fixture.advanceSeconds(0.5);
+        fixture.advanceSeconds(0);
 
         assertThat(executor.assignments).hasSize(4);
         assertThat(fixture.scheduler.getSummary().getHeldSlotCount()).isEqualTo(1);
+    }
+
+    @Test
+    void givesNewExecutorOneShortJobUntilThatHasEnded() {
+        SchedulerFixture.FakeExecutor warmExecutor =
+                fixture.new FakeExecutor("warm", 2, 8, createJob("sale", "runs", 0));
+        SchedulerFixture.FakeExecutor newExecutor = fixture.new FakeExecutor("new", 2, 8);
+        submitShortJobs("sale", 4);
+        assertThat(newExecutor.assignments).hasSize(1);
+
+        newExecutor.endOldestJob(AssignmentEnd.Reason.FINISHED);
+        submitShortJobs("sale", 4);
+
+        assertThat(newExecutor.assignments).hasSize(4);
+        assertThat(warmExecutor.assignments).hasSize(4);
     }
 
     private void submitShortJobs(String tenantName, int jobCount) {

@@ -105,7 +105,8 @@ public final class ExecutorRegistry {
 
     /**
      * Returns the least loaded executor with room for the job, preferring those not failing and not in {@code avoidedNames}. For a
-     * job that has already failed, the failures of groups other than {@code groupLabel} do not count.
+     * job that has already failed, the failures of groups other than {@code groupLabel} do not count. A cold executor
+     * gets a second short job only if no other has room.
      */
     public ExecutorSession selectFreeExecutor(
             boolean isOverlapped, String groupLabel, Set<String> avoidedNames, long nowNanos) {
@@ -113,7 +114,8 @@ public final class ExecutorRegistry {
         for (ExecutorSession executor : Iterables.limit(candidates, MAX_CANDIDATE_COUNT)) {
             boolean isFailing = executor.isFailing(nowNanos)
                     && (avoidedNames.isEmpty() || executor.failureNanosByGroup.containsKey(groupLabel));
-            if (!avoidedNames.contains(executor.name) && !isFailing) {
+            boolean wouldDelayJob = isOverlapped && executor.isCold && !executor.assignments.isEmpty();
+            if (!avoidedNames.contains(executor.name) && !isFailing && !wouldDelayJob) {
                 return executor;
             }
         }

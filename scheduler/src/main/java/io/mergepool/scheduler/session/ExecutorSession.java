@@ -46,6 +46,9 @@ public final class ExecutorSession extends PeerSession<ExecutorDirective> {
     /** Rotates jobs among equally loaded executors, so that a faulty one does not receive every retry. */
     public long lastAssignmentSequence;
 
+    /** The process has ended no assignment yet. Its first ones take up to a second longer, to load the store's client. */
+    public boolean isCold;
+
     private int overlappedJobCount;
     private double heldSlots;
 
@@ -79,6 +82,7 @@ public final class ExecutorSession extends PeerSession<ExecutorDirective> {
 
     /** @param isOwnFault whether the assignment failed, and its node's jobs do not fail on other executors */
     public void recordEnd(String groupLabel, AssignmentEnd.Reason reason, boolean isOwnFault, long nowNanos) {
+        isCold = false;
         isLastFailureOwn = isOwnFault;
         unreachableCount = reason == AssignmentEnd.Reason.UNREACHABLE ? unreachableCount + 1 : 0;
         lastEndNanos = nowNanos;

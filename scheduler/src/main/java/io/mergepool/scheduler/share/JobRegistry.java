@@ -285,7 +285,10 @@ public final class JobRegistry {
     public void removeExecutor(ExecutorSession executor) {
         for (SlotAssignment assignment : List.copyOf(executor.assignments.values())) {
             Job job = removeAssignment(assignment);
-            if (job != null) {
+            if (job != null && assignment.isOverlapped && !executor.isPeerAlive) {
+                // Repeating it takes less time than the hold would.
+                enqueueJob(job);
+            } else if (job != null) {
                 holdJob(job, executor.isPeerAlive ? RECOVERY_HOLD : RECONNECTION_HOLD);
             }
         }

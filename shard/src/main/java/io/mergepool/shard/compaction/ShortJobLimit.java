@@ -13,6 +13,8 @@ final class ShortJobLimit {
     private static final long MAX_BYTES = 24 << 20;
     /** A value takes at least 8 bytes when it is decoded, however well it compresses. */
     private static final long MAX_VALUE_COUNT = 4_000_000;
+    /** More delta rows are sorted into temporary runs, which are a second copy. */
+    private static final long MAX_DELTA_ROW_COUNT = 250_000;
 
     private ShortJobLimit() {}
 
@@ -20,7 +22,9 @@ final class ShortJobLimit {
         long bytes = inputs.stream()
                 .mapToLong(file -> Math.max(file.getSizeBytes(), file.getExpandedBytes()))
                 .sum();
-        return bytes <= MAX_BYTES && KeyRanges.sumRows(inputs) * columnCount <= MAX_VALUE_COUNT;
+        return bytes <= MAX_BYTES
+                && KeyRanges.sumRows(inputs) * columnCount <= MAX_VALUE_COUNT
+                && KeyRanges.sumRows(KeyRanges.selectFiles(inputs, FileKind.DELTA)) <= MAX_DELTA_ROW_COUNT;
     }
 
     /** Returns {@code extendedInputs}, which start with {@code inputs}, or else as many of their delta files as fit. */

@@ -17,7 +17,10 @@ final class ShortJobLimitTest {
             .build();
 
     @Test
-    void limitsExpandedBytesAndValueCount() {
+    void limitsExpandedBytesValueCountAndDeltaRows() {
+        assertThat(ShortJobLimit.areWithinLimit(
+                        List.of(DELTA.toBuilder().setRowCount(250_001).build()), 5))
+                .isFalse();
         assertThat(ShortJobLimit.areWithinLimit(Collections.nCopies(2, DELTA), 5))
                 .isTrue();
         assertThat(ShortJobLimit.areWithinLimit(Collections.nCopies(3, DELTA), 5))
