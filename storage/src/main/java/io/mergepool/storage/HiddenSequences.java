@@ -1,6 +1,5 @@
 package io.mergepool.storage;
 
-import com.google.common.primitives.ImmutableLongArray;
 import io.mergepool.format.parquet.BaseFileWriter;
 import io.mergepool.format.parquet.ColumnCursor;
 import io.mergepool.storage.file.BaseFile;
@@ -19,7 +18,7 @@ final class HiddenSequences {
 
     private final List<BaseFile> outputFiles;
     private final int maxBatchCount;
-    private ImmutableLongArray.Builder batch = ImmutableLongArray.builder();
+    private long[] batch = new long[BaseFileWriter.MAX_PAGE_ROW_COUNT];
     private @Nullable KeyBounds batchBounds;
     private int batchCount;
     private long appliedCount;
@@ -30,8 +29,10 @@ final class HiddenSequences {
     }
 
     void addSequence(long sequence) {
-        batch.add(sequence);
-        batchCount++;
+        if (batchCount == batch.length) {
+            batch = Arrays.copyOf(batch, batchCount + batchCount / 2);
+        }
+        batch[batchCount++] = sequence;
     }
 
     /** States the {@code bounds} of the keys of the rows that were added since the last call. */
@@ -63,7 +64,7 @@ final class HiddenSequences {
         if (bounds == null) {
             return;
         }
-        SequenceSet sequences = new SequenceSet(batch.build().toArray());
+        SequenceSet sequences = new SequenceSet(batch, batchCount);
         for (BaseFile file : outputFiles) {
             hideRows(
                     file,
@@ -72,7 +73,6 @@ final class HiddenSequences {
                     sequences);
         }
         appliedCount += batchCount;
-        batch = ImmutableLongArray.builder();
         batchBounds = null;
         batchCount = 0;
     }

@@ -1,10 +1,14 @@
 package io.mergepool.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Preconditions;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.parquet.BaseFileWriter;
 import io.mergepool.format.parquet.ColumnCursor;
+import io.mergepool.format.vector.BytesVector;
+import io.mergepool.format.vector.ColumnBuilder;
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.storage.file.BaseFile;
@@ -22,8 +26,6 @@ import io.mergepool.storage.visibility.SequenceRanges;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.IntPredicate;
-import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * its sequence is that of a hidden input row. Rows hidden after that come from the change log, with their keys.
  */
 public final class PreparedInstall implements AutoCloseable {
+    /** Change log entries are searched together until their keys have this size. */
+    private static final int SEARCH_KEY_BYTES = 256 << 10;
+
     final List<BaseFile> inputFiles;
     final SequenceRanges inputSequences;
     final List<BaseFile> outputFiles;
@@ -129,26 +134,42 @@ public final class PreparedInstall implements AutoCloseable {
 
     /** Hides the output rows whose input rows were hidden since the last call. After a failure it can be repeated. */
     void applyChanges() {
-        for (ChangeLogEntry change = changeLogPosition.next; change != null; change = change.end.next) {
-            long[] locations = change.hiddenLocations;
-            IntToLongFunction getSequence = change.getSequence;
-            IntPredicate isInputRow = rowIndex ->
-                    isInputLocation(locations[rowIndex]) && getSequence.applyAsLong(rowIndex) > snapshotSequence;
+        while (changeLogPosition.next != null) {
+            ColumnBuilder keys = new ColumnBuilder(true, 0);
+            ChangeLogPosition endPosition = collectKeys(keys);
+            int keyCount = keys.getRowCount();
             @Nullable
-            RowReference[] rows = KeyResolver.findVisibleRows(outputRuns, change.keys, locations.length, isInputRow);
-            for (int rowIndex = 0; rowIndex < rows.length; rowIndex++) {
-                if (rows[rowIndex] == null && isInputRow.test(rowIndex)) {
+            RowReference[] rows = KeyResolver.findVisibleRows(outputRuns, (BytesVector) keys.build(), keyCount);
+            for (RowReference row : rows) {
+                if (row == null) {
                     throw new MergepoolException(
                             ErrorCode.CORRUPT_DATA, "The merge outputs lack the key of a live input row");
                 }
             }
             for (RowReference row : rows) {
-                if (row != null) {
-                    row.segment().hideRow(row.rowIndex());
+                requireNonNull(row).segment().hideRow(row.rowIndex());
+            }
+            changeLogPosition = endPosition;
+        }
+    }
+
+    /** Appends the keys of the input rows that the next entries hid, and returns the position after those entries. */
+    private ChangeLogPosition collectKeys(ColumnBuilder keys) {
+        ChangeLogPosition position = changeLogPosition;
+        long keyBytes = 0;
+        for (ChangeLogEntry change = position.next;
+                change != null && keyBytes < SEARCH_KEY_BYTES;
+                change = position.next) {
+            long[] locations = change.hiddenLocations;
+            for (int index = 0; index < locations.length; index++) {
+                if (isInputLocation(locations[index]) && change.getSequence.applyAsLong(index) > snapshotSequence) {
+                    keys.appendBytes(change.keys.data(), change.keys.getStart(index), change.keys.getEnd(index));
+                    keyBytes += change.keys.getEnd(index) - change.keys.getStart(index);
                 }
             }
-            changeLogPosition = change.end;
+            position = change.end;
         }
+        return position;
     }
 
     private boolean isInputLocation(long location) {

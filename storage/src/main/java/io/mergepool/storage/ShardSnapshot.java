@@ -57,6 +57,9 @@ public final class ShardSnapshot implements AutoCloseable {
     /** A longer read belongs to a scan, which would probe more rows than that anyway. */
     private static final int MAX_PROBED_ROWS_PER_READ = 1024;
 
+    /** A snapshot that reads the bits of more file rows counts as a scan. */
+    private static final int MIN_SCANNED_ROW_COUNT = 2 * MIN_PROBED_ROW_COUNT;
+
     private static final ConcurrencyLimit COLD_LOOKUP_LIMIT = new ConcurrencyLimit(16);
 
     public final TableSchema schema;
@@ -69,6 +72,7 @@ public final class ShardSnapshot implements AutoCloseable {
     private final VisibilityResolver resolver;
     private final UnsearchedWrites unsearchedWrites;
     private final AtomicLong probedRowCount = new AtomicLong();
+    private final AtomicLong readRowCount = new AtomicLong();
     private final FilePins pins;
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private final CompletableFuture<MergepoolException> revocation = new CompletableFuture<>();
@@ -76,6 +80,8 @@ public final class ShardSnapshot implements AutoCloseable {
     private final SparseBitmap overlay;
 
     private ChangeLogPosition changeLogPosition;
+    /** A race only counts a scan twice. */
+    private boolean isScanRecorded;
 
     ShardSnapshot(ShardState state, FilePins pins) {
         this.hiddenRowLog = state.visibility().hiddenRowLog();
@@ -145,6 +151,8 @@ public final class ShardSnapshot implements AutoCloseable {
 
     /** Like {@link #resolveVisibility}, but gives up the damaged pages of files other than {@code requiredFiles}. */
     void resolveReadablePages(List<FileMetadata> requiredFiles) {
+        // An install is no reason for smaller searches.
+        isScanRecorded = true;
         searchWrites();
         Set<String> requiredNames =
                 requiredFiles.stream().map(FileMetadata::getName).collect(Collectors.toSet());
@@ -164,6 +172,7 @@ public final class ShardSnapshot implements AutoCloseable {
     /** See {@link HiddenRowLog#readLocations}. */
     public boolean readHiddenLocations(
             long startSequence, long endSequence, long startLocation, long endLocation, LongConsumer consumer) {
+        recordScan();
         searchWrites();
         return !unsearchedWrites.hasWriteUpTo(endSequence - 1)
                 && hiddenRowLog.readLocations(startSequence, endSequence, startLocation, endLocation, consumer);
@@ -193,11 +202,21 @@ public final class ShardSnapshot implements AutoCloseable {
         if (!(segment instanceof BaseFile file)) {
             return copyVisibleBits(segment, baseRow, startRow, endRow);
         }
+        if (!isScanRecorded && readRowCount.addAndGet(endRow - startRow) > MIN_SCANNED_ROW_COUNT) {
+            recordScan();
+        }
         if (unsearchedWrites.hasWriteUpTo(lastSequence) && isWorthProbing(file, endRow - startRow)) {
             return clearRowsOfUnsearchedWrites(file, baseRow, readFileBits(file, baseRow, startRow, endRow));
         }
         searchWrites();
         return readFileBits(file, baseRow, startRow, endRow);
+    }
+
+    private void recordScan() {
+        if (!isScanRecorded) {
+            isScanRecorded = true;
+            unsearchedWrites.recordScan();
+        }
     }
 
     private boolean isWorthProbing(BaseFile file, int rowCount) {

@@ -172,6 +172,11 @@ public final class ShardTable implements AutoCloseable {
         return state.visibility().unsearchedWrites().getCount();
     }
 
+    /** Returns how many snapshots have needed all of their writes searched since the last call. */
+    public int takeScanCount() {
+        return state.visibility().unsearchedWrites().takeScanCount();
+    }
+
     private void publishBatch(PreparedBatch batch, long firstSequence, List<SortedRun> olderRuns) {
         ShardState current = state;
         int rowCount = batch.rows.rowCount();

@@ -175,6 +175,10 @@ public final class OwnedShard {
         return ledgerCheckpoints;
     }
 
+    public KeySearchSchedule getKeySearches() {
+        return keySearches;
+    }
+
     public ShardFlusher getFlusher() {
         return flusher;
     }

@@ -279,6 +279,7 @@ public final class LogApplier implements ShardLog.Subscriber {
                 delivery.publication.completeExceptionally(context.createNotOwnerError(shard.getId()));
             }
         }
+        shard.getKeySearches().handlePublication();
     }
 
     private @Nullable Commit publishEntries(List<Delivery> deliveries) {

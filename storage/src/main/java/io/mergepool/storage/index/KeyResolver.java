@@ -35,7 +35,6 @@ public final class KeyResolver {
     private final boolean findsHiddenRows;
     private final Result result;
     private final KeyIndexCursor cursor = new KeyIndexCursor();
-    private final KeyIndexSearcher searcher;
 
     // By key index.
     private final long[] hashes;
@@ -48,6 +47,7 @@ public final class KeyResolver {
 
     private final int[] rowIndexes;
 
+    private @Nullable KeyIndexSearcher searcher;
     private int remainingCount;
     /** The directory for which directoryWords were read. */
     private @Nullable KeyDirectory wordDirectory;
@@ -63,7 +63,6 @@ public final class KeyResolver {
         this.keyIndexes = new int[keyCount];
         this.pageIndexes = new int[keyCount];
         this.rowIndexes = new int[keyCount];
-        this.searcher = new KeyIndexSearcher(keys, hashes, keyIndexes, pageIndexes, rowIndexes);
         selectKeys(keyCount, isSelected);
     }
 
@@ -86,10 +85,9 @@ public final class KeyResolver {
                 .searchRuns(runs);
     }
 
-    /** Like {@link #findLocalRows}, for the selected keys and runs whose bitmaps are up to date, but skips no page. */
-    public static @Nullable RowReference[] findVisibleRows(
-            List<SortedRun> runs, BytesVector keys, int keyCount, IntPredicate isSelected) {
-        return new KeyResolver(keys, keyCount, isSelected, /* mayBlock= */ true, /* findsHiddenRows= */ false)
+    /** Like {@link #findLocalRows}, for runs whose bitmaps are up to date, but skips no page. */
+    public static @Nullable RowReference[] findVisibleRows(List<SortedRun> runs, BytesVector keys, int keyCount) {
+        return new KeyResolver(keys, keyCount, _ -> true, /* mayBlock= */ true, /* findsHiddenRows= */ false)
                 .searchRuns(runs)
                 .rows;
     }
@@ -193,6 +191,9 @@ public final class KeyResolver {
     private void searchPages(BaseFile file, int start, int end) {
         if (start == end) {
             return;
+        }
+        if (searcher == null) {
+            searcher = new KeyIndexSearcher(keys, hashes, keyIndexes, pageIndexes, rowIndexes);
         }
         if (!cursor.tryFindRows(file, searcher, start, end)) {
             for (int position = start; position < end; position++) {

@@ -3,7 +3,6 @@ package io.mergepool.storage.visibility;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnBuilder;
 import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
 
 /**
  * The rows that one published batch, or the deferred writes of one page, hid. An entry is linked before its bits are
@@ -35,20 +34,23 @@ public final class ChangeLogEntry {
      * every run, and a waiting install retains each entry, so it would otherwise hold one copy of the key per run.
      */
     ChangeLogEntry removeIneffectiveWrites() {
-        int[] indexes = IntStream.range(0, hiddenLocations.length)
-                .filter(index -> hiddenLocations[index] != Segment.NO_LOCATION)
-                .toArray();
-        if (2 * indexes.length >= hiddenLocations.length) {
+        int effectiveCount = 0;
+        for (long location : hiddenLocations) {
+            effectiveCount += location == Segment.NO_LOCATION ? 0 : 1;
+        }
+        if (2 * effectiveCount >= hiddenLocations.length) {
             return this;
         }
-        ColumnBuilder selectedKeys = new ColumnBuilder(true, indexes.length);
-        for (int index : indexes) {
-            selectedKeys.appendBytes(keys.data(), keys.getStart(index), keys.getEnd(index));
+        ColumnBuilder selectedKeys = new ColumnBuilder(true, effectiveCount);
+        long[] locations = new long[effectiveCount];
+        long[] sequences = new long[effectiveCount];
+        for (int index = 0; index < hiddenLocations.length; index++) {
+            if (hiddenLocations[index] != Segment.NO_LOCATION) {
+                locations[selectedKeys.getRowCount()] = hiddenLocations[index];
+                sequences[selectedKeys.getRowCount()] = getSequence.applyAsLong(index);
+                selectedKeys.appendBytes(keys.data(), keys.getStart(index), keys.getEnd(index));
+            }
         }
-        long[] sequences = IntStream.of(indexes).mapToLong(getSequence).toArray();
-        return new ChangeLogEntry(
-                (BytesVector) selectedKeys.build(),
-                IntStream.of(indexes).mapToLong(index -> hiddenLocations[index]).toArray(),
-                index -> sequences[index]);
+        return new ChangeLogEntry((BytesVector) selectedKeys.build(), locations, index -> sequences[index]);
     }
 }

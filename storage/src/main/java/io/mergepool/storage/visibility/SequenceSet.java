@@ -1,7 +1,6 @@
 package io.mergepool.storage.visibility;
 
 import com.google.common.math.IntMath;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable set of sequences: a bitmap if they are dense, and otherwise a hash table behind a bitmap filter. */
@@ -15,14 +14,22 @@ public final class SequenceSet {
     /** Null if no two sequences from minSequence to maxSequence share a bit. */
     private final @Nullable LongIndex exactSequences;
 
-    public SequenceSet(long[] sequences) {
-        minSequence = Arrays.stream(sequences).min().orElse(1);
-        maxSequence = Arrays.stream(sequences).max().orElse(0);
+    /** Creates the set of {@code sequences[0, count)}. */
+    public SequenceSet(long[] sequences, int count) {
+        long min = count == 0 ? 1 : sequences[0];
+        long max = count == 0 ? 0 : sequences[0];
+        for (int index = 0; index < count; index++) {
+            min = Math.min(min, sequences[index]);
+            max = Math.max(max, sequences[index]);
+        }
+        minSequence = min;
+        maxSequence = max;
         long spanBitCount = maxSequence - minSequence + 1;
-        long bitCount = Math.min(spanBitCount, Math.min(MAX_BIT_COUNT, MAX_BITS_PER_SEQUENCE * sequences.length));
+        long bitCount = Math.min(spanBitCount, Math.min(MAX_BIT_COUNT, MAX_BITS_PER_SEQUENCE * count));
         words = new long[IntMath.ceilingPowerOfTwo((int) (bitCount / Long.SIZE) + 1)];
-        exactSequences = spanBitCount <= (long) Long.SIZE * words.length ? null : new LongIndex(sequences.length);
-        for (long sequence : sequences) {
+        exactSequences = spanBitCount <= (long) Long.SIZE * words.length ? null : new LongIndex(count);
+        for (int index = 0; index < count; index++) {
+            long sequence = sequences[index];
             words[getWordIndex(sequence)] |= 1L << (sequence - minSequence);
             if (exactSequences != null) {
                 exactSequences.addValue(sequence);

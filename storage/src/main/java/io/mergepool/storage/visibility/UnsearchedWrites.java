@@ -39,6 +39,7 @@ public final class UnsearchedWrites {
     private @Nullable Memtable memtable;
     private List<SortedRun> runs = List.of();
     private volatile long minSequence = Long.MAX_VALUE;
+    private int scanCount;
 
     public UnsearchedWrites(VisibilityResolver resolver, HiddenRowLog hiddenRowLog) {
         this.resolver = resolver;
@@ -67,6 +68,17 @@ public final class UnsearchedWrites {
 
     public synchronized int getCount() {
         return count;
+    }
+
+    public synchronized void recordScan() {
+        scanCount++;
+    }
+
+    /** Returns the number of scans since the last call. */
+    public synchronized int takeScanCount() {
+        int result = scanCount;
+        scanCount = 0;
+        return result;
     }
 
     /** Runs {@code task} while no search runs, and returns those of {@code ranges} that are unsearched at that time. */

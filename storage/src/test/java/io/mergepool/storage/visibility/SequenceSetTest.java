@@ -28,7 +28,7 @@ final class SequenceSetTest {
                 .toArray();
         int[] selection = new int[candidates.length];
 
-        int count = new SequenceSet(members).selectMembers(candidates, candidates.length, selection);
+        int count = new SequenceSet(members, members.length).selectMembers(candidates, candidates.length, selection);
 
         assertThat(Arrays.copyOf(selection, count))
                 .isEqualTo(IntStream.range(0, candidates.length)
