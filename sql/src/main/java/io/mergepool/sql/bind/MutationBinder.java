@@ -20,6 +20,7 @@ import io.mergepool.query.value.ColumnNames;
 import io.mergepool.sql.optimize.Simplifier;
 import io.mergepool.sql.parse.StatementSyntax;
 import io.mergepool.sql.plan.StatementPlan;
+import io.mergepool.sql.relation.Calls;
 import io.mergepool.sql.relation.Relation;
 import io.mergepool.sql.relation.Relations;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Plans an UPDATE or DELETE as a query that computes its changes, or else as a function of one row for each row of parameters. */
@@ -108,18 +110,37 @@ final class MutationBinder {
         return createUnsupported("A batch of parameter rows for an UPDATE or DELETE that reads other rows");
     }
 
-    /** Returns whether each key column must equal a constant. */
     private boolean selectsOneKey(RowChange change) {
-        Set<Integer> fixedColumnIndexes = new HashSet<>();
-        for (Expression conjunct : Expressions.splitConjuncts(change.condition())) {
-            if (conjunct instanceof Expression.Call call
-                    && call.function() == ScalarFunction.EQUAL
-                    && call.arguments().getFirst() instanceof ColumnReference column
-                    && call.arguments().getLast() instanceof Expression.Constant) {
-                fixedColumnIndexes.add(column.index());
+        return fixesKey(scan.relation(), change.condition(), (_, value) -> value instanceof Expression.Constant);
+    }
+
+    /** Returns whether at most one row of {@code source} satisfies {@code condition} for each row of the table. */
+    private boolean matchesOneRow(Relation source, Expression condition) {
+        int columnCount = table.schema().columns().size();
+        return fixesKey(
+                source,
+                condition,
+                (column, value) -> value.type().equals(column.type())
+                        && Expressions.collectColumns(value).length() <= columnCount);
+    }
+
+    /** Returns whether {@code relation} is a table, and {@code condition} equates each key column with a value that {@code isFixed}. */
+    private static boolean fixesKey(
+            Relation relation, Expression condition, BiPredicate<ColumnReference, Expression> isFixed) {
+        Set<ColumnReference> fixedColumns = new HashSet<>();
+        for (Expression conjunct : Expressions.splitConjuncts(condition)) {
+            List<Expression> operands = Calls.findArguments(conjunct, ScalarFunction.EQUAL);
+            for (int index = 0; index < operands.size(); index++) {
+                if (operands.get(index) instanceof ColumnReference column
+                        && isFixed.test(column, operands.get(1 - index))) {
+                    fixedColumns.add(column);
+                }
             }
         }
-        return fixedColumnIndexes.containsAll(table.schema().keyColumnIndexes());
+        return relation instanceof Relation.Scan source
+                && source.table().schema().keyColumnIndexes().stream()
+                        .map(source.columns()::get)
+                        .allMatch(fixedColumns::contains);
     }
 
     /** If several rows of the FROM clause match one of the table, an arbitrary one is used. */
@@ -131,7 +152,7 @@ final class MutationBinder {
             builder.joinLateral(JoinKind.INNER, joinedTables);
         }
         builder.addFilter(change.condition());
-        if (joinedTables != null) {
+        if (joinedTables != null && !matchesOneRow(joinedTables, change.condition())) {
             builder.retainFirstRows(
                     schema.keyColumnIndexes().stream().map(columns::get).toList(), List.of());
         }

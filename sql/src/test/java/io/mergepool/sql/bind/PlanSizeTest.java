@@ -13,6 +13,7 @@ import io.mergepool.query.plan.TableStatistics;
 import io.mergepool.query.scan.ScanPlan;
 import io.mergepool.sql.parse.SqlParser;
 import io.mergepool.sql.parse.StatementSyntax;
+import io.mergepool.sql.plan.PlanFormatter;
 import io.mergepool.sql.plan.StatementPlan;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Statements within the limits whose plans could be far larger than their text. */
@@ -71,6 +73,26 @@ class PlanSizeTest {
 
     private static StatementPlan planStatement(String sql) {
         return planStatement(sql, Collections.singletonList(new Object[0]));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            wide w WHERE w.id = notes.id                                      | false
+            wide w WHERE notes.id + 1 = w.id AND c1 > 0                       | false
+            links WHERE source = body AND x = 1 AND y = CAST(id AS INT)       | false
+            links WHERE source = body AND x = 1                               | true
+            links WHERE source = body AND x = y AND y = x + 0                 | true
+            wide w WHERE w.id = notes.id OR w.id = 7                          | true
+            wide w WHERE w.id = CAST(notes.id AS DOUBLE)                      | true
+            wide w WHERE w.id = (SELECT max(u.id) FROM wide u WHERE u.c1 = w.c1) | true
+            wide w, links WHERE w.id = notes.id                               | true
+            """)
+    void joinedUpdateRemovesDuplicatesUnlessItSelectsSourceByKey(String clauses, boolean removesDuplicates) {
+        PlanNode plan =
+                ((StatementPlan.QueryMutation) planStatement("UPDATE notes SET body = 'x' FROM " + clauses)).rowPlan();
+
+        assertThat(PlanFormatter.formatPlan(plan).stream().anyMatch(line -> line.contains("row_number")))
+                .isEqualTo(removesDuplicates);
     }
 
     private static PlanNode planQuery(String sql) {
