@@ -230,6 +230,51 @@ public final class BitPacking {
         }
     }
 
+    /** Returns the wrapping sum of {@code count} values from firstIndex on, of those packed at {@code offset}. */
+    public static long sumValues(byte[] data, int offset, int bitWidth, int firstIndex, int count) {
+        if (bitWidth == 0) {
+            return 0;
+        }
+        long sum = 0;
+        int index = 0;
+        int laneBits = 2 * bitWidth;
+        int laneCount = MAX_SINGLE_WORD_WIDTH / laneBits;
+        if (laneCount > 0) {
+            // Each lane of a word adds up pairs of values, and has room for 2^(bitWidth - 1) pairs.
+            long mask = 0;
+            for (int lane = 0; lane < laneCount; lane++) {
+                mask |= ((1L << bitWidth) - 1) << (lane * laneBits);
+            }
+            int stepBits = laneCount * laneBits;
+            long bit = 8L * offset + (long) firstIndex * bitWidth;
+            int remainingWordCount =
+                    Math.clamp((8L * (data.length - Long.BYTES) - bit) / stepBits, 0, count / (2 * laneCount));
+            index = 2 * laneCount * remainingWordCount;
+            while (remainingWordCount > 0) {
+                int wordCount = Math.min(remainingWordCount, 1 << (bitWidth - 1));
+                remainingWordCount -= wordCount;
+                long lanes = 0;
+                for (int wordIndex = 0; wordIndex < wordCount; wordIndex++, bit += stepBits) {
+                    long word = Bytes.getLong(data, (int) (bit >>> 3)) >>> (bit & 7);
+                    lanes += (word & mask) + ((word >>> bitWidth) & mask);
+                }
+                for (; lanes != 0; lanes >>>= laneBits) {
+                    sum += lanes & ((1L << laneBits) - 1);
+                }
+            }
+        } else if (bitWidth <= MAX_SINGLE_WORD_WIDTH) {
+            long bit = 8L * offset + (long) firstIndex * bitWidth;
+            int wordCount = Math.clamp((8L * (data.length - Long.BYTES) - bit) / bitWidth, 0, count);
+            for (; index < wordCount; index++, bit += bitWidth) {
+                sum += (Bytes.getLong(data, (int) (bit >>> 3)) >>> (bit & 7)) & ((1L << bitWidth) - 1);
+            }
+        }
+        for (; index < count; index++) {
+            sum += getValue(data, offset, bitWidth, firstIndex + index);
+        }
+        return sum;
+    }
+
     /** Returns value number {@code index} of those packed at {@code offset}. bitWidth must be positive. */
     public static long getValue(byte[] data, int offset, int bitWidth, int index) {
         long bitOffset = (long) index * bitWidth;

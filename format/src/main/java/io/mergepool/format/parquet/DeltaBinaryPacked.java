@@ -83,6 +83,25 @@ final class DeltaBinaryPacked {
         }
     }
 
+    /** Advances as {@link #read} does, without storing the values. */
+    void skipValues(int count) {
+        int remainingCount = count;
+        if (isAtFirstValue && count > 0) {
+            isAtFirstValue = false;
+            remainingCount--;
+        }
+        while (remainingCount > 0) {
+            if (indexInBlock == BLOCK_SIZE) {
+                locateBlock();
+            }
+            int deltaCount = Math.min(remainingCount, BLOCK_SIZE - indexInBlock);
+            previousValue += deltaCount * minDelta
+                    + BitPacking.sumValues(input.getData(), blockOffset, bitWidth, indexInBlock, deltaCount);
+            indexInBlock += deltaCount;
+            remainingCount -= deltaCount;
+        }
+    }
+
     private void locateBlock() {
         minDelta = input.readZigZag();
         bitWidth = input.getData()[input.consume(miniblockCount)];

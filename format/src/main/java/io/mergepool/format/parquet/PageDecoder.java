@@ -28,7 +28,7 @@ final class PageDecoder {
     private final ByteOutput storedPage = new ByteOutput(0);
     private final CompressedValues compressedValues = new CompressedValues();
     private final DeltaBinaryPacked deltas = new DeltaBinaryPacked();
-    private long[] skippedValues = NO_VALUES;
+    private long[] lengthBuffer = NO_VALUES;
 
     private Encoding encoding = Encoding.PLAIN;
     private int pageValueCount;
@@ -165,7 +165,7 @@ final class PageDecoder {
             stringOffsets = new int[pageValueCount + 1];
         }
         int[] offsets = stringOffsets;
-        long[] lengths = getSkippedValues();
+        long[] lengths = getLengthBuffer();
         deltas.start(values);
         int offset = 0;
         for (int start = 0; start < pageValueCount; start += lengths.length) {
@@ -183,11 +183,11 @@ final class PageDecoder {
         }
     }
 
-    private long[] getSkippedValues() {
-        if (skippedValues.length == 0) {
-            skippedValues = new long[DeltaBinaryPacked.BLOCK_SIZE];
+    private long[] getLengthBuffer() {
+        if (lengthBuffer.length == 0) {
+            lengthBuffer = new long[DeltaBinaryPacked.BLOCK_SIZE];
         }
-        return skippedValues;
+        return lengthBuffer;
     }
 
     void seek(int targetRowIndex) {
@@ -200,9 +200,7 @@ final class PageDecoder {
         }
         int skippedCount = presence.countValues(rowIndex, targetRowIndex - rowIndex);
         if (encoding == Encoding.DELTA_BINARY_PACKED) {
-            for (int remaining = skippedCount; remaining > 0; remaining -= DeltaBinaryPacked.BLOCK_SIZE) {
-                deltas.read(getSkippedValues(), 0, Math.min(remaining, DeltaBinaryPacked.BLOCK_SIZE));
-            }
+            deltas.skipValues(skippedCount);
         }
         rowIndex = targetRowIndex;
         valueIndex += skippedCount;

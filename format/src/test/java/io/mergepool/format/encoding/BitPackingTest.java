@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class BitPackingTest {
@@ -40,6 +41,31 @@ class BitPackingTest {
                     assertThat(packedInPlace.toByteArray()).isEqualTo(output.toByteArray());
                 }
                 assertThat(unpacked).isEqualTo(Arrays.copyOfRange(values, first, count));
+            }
+        }
+    }
+
+    @Test
+    void sumsAnyRangeAtEveryWidth() {
+        Random random = new Random(1);
+        for (int bitWidth = 0; bitWidth <= Long.SIZE; bitWidth++) {
+            long maxValue = bitWidth == 0 ? 0 : -1L >>> -bitWidth;
+            for (int round = 0; round < 40; round++) {
+                // The highest values are those that could overflow a lane.
+                long[] values = (round % 2 == 0
+                                ? random.longs(600)
+                                : LongStream.generate(() -> -1).limit(600))
+                        .map(value -> value & maxValue)
+                        .toArray();
+                ByteOutput output = new ByteOutput(0);
+                output.writeByte(-1);
+                BitPacking.pack(values, 0, values.length, 0, bitWidth, output);
+                int start = random.nextInt(values.length);
+                int end = round < 10 ? values.length : random.nextInt(start, values.length);
+
+                assertThat(BitPacking.sumValues(output.toByteArray(), 1, bitWidth, start, end - start))
+                        .as("bitWidth=%d, start=%d, end=%d", bitWidth, start, end)
+                        .isEqualTo(Arrays.stream(values, start, end).sum());
             }
         }
     }
