@@ -1,7 +1,5 @@
 package io.mergepool.node.query;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Suppliers;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ErrorReason;
@@ -46,21 +44,10 @@ public final class GroupQueryCluster implements QueryCluster {
     /** By this time the lease has run out if the store has refused the node since the query started. */
     private static final Duration STORE_CHECK_DELAY = Duration.ofSeconds(4);
 
-    private static final int MAX_TRACKED_TABLE_COUNT = 1000;
-
     /** @param thread the network thread whose connection the link uses, or empty for the shared connection */
     private record LinkId(String nodeId, boolean isBulk, Optional<EventLoop> thread) {}
 
     private record Members(CatalogSnapshot snapshot, Map<String, QueryNode> nodesByName) {}
-
-    private record LastPosition(long position, boolean hasAdvanced) {}
-
-    /** An entry ends well before its owners stop retaining states, without which a prefetch could pass the query's position. */
-    private final Cache<Long, LastPosition> lastPositionsByTableId = Caffeine.newBuilder()
-            .maximumSize(MAX_TRACKED_TABLE_COUNT)
-            .expireAfterWrite(Duration.ofSeconds(20))
-            .executor(Runnable::run)
-            .build();
 
     private volatile Members members = new Members(CatalogSnapshot.EMPTY, Map.of());
     /** The queries of one second share a timer, because starting one wakes a thread. */
@@ -146,22 +133,7 @@ public final class GroupQueryCluster implements QueryCluster {
         CatalogSnapshot snapshot = catalog.getSnapshot();
         // Without the table, the name might be that of a later tenant with another home stream.
         snapshot.getActiveTable(table);
-        return host.readCommitPosition(snapshot.getHomeStream(table.tenantName()))
-                .thenApply(position -> {
-                    lastPositionsByTableId
-                            .asMap()
-                            .compute(
-                                    table.tableId(),
-                                    (_, last) ->
-                                            new LastPosition(position, last != null && last.position() != position));
-                    return position;
-                });
-    }
-
-    @Override
-    public boolean isPositionAdvancing(TableDefinition table) {
-        LastPosition last = lastPositionsByTableId.getIfPresent(table.tableId());
-        return last != null && last.hasAdvanced();
+        return host.readCommitPosition(snapshot.getHomeStream(table.tenantName()));
     }
 
     @Override

@@ -4,7 +4,6 @@ import com.google.common.collect.Iterables;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.TenantSemaphore;
 import io.mergepool.format.batch.BatchIterator;
-import io.mergepool.protocol.LogPrefetch;
 import io.mergepool.protocol.PlanFragment;
 import io.mergepool.protocol.QueryMessage;
 import io.mergepool.protocol.ShardId;
@@ -12,7 +11,6 @@ import io.mergepool.query.QueryOptions;
 import io.mergepool.query.ReadTracker;
 import io.mergepool.query.RunningStatement;
 import io.mergepool.query.StartedQuery;
-import io.mergepool.query.TableDefinition;
 import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.task.TaskGroup;
 import java.time.Duration;
@@ -74,8 +72,9 @@ final class QueryAttempt implements StartedQuery {
                 scan -> fragment.scanPlans.getPlan(scan).isEmpty());
     }
 
-    private TableDefinition getAnyTable() {
-        return fragment.scanPlans.getScans().iterator().next().table();
+    private CompletableFuture<Long> readCommitPosition() {
+        return cluster.readCommitPosition(
+                fragment.scanPlans.getScans().iterator().next().table());
     }
 
     /**
@@ -136,7 +135,7 @@ final class QueryAttempt implements StartedQuery {
                 if (hasEmptyScan()) {
                     // No owner checks the table of a scan that reads no shard. Reading a position updates this node's
                     // catalog.
-                    CompletableFuture<Long> position = cluster.readCommitPosition(getAnyTable());
+                    CompletableFuture<Long> position = readCommitPosition();
                     tasks.awaitFuture(position);
                     var _ = position.join();
                     var _ = cluster.checkNames(fragment.scanPlans.getScans());
@@ -176,26 +175,9 @@ final class QueryAttempt implements StartedQuery {
         if (reads != null && reads.hasReads()) {
             return CompletableFuture.completedFuture(message.setCommitPosition(reads.getPosition()));
         }
-        TableDefinition table = getAnyTable();
-        CompletableFuture<Long> call = cluster.readCommitPosition(table);
-        if (!call.isDone() && cluster.isPositionAdvancing(table)) {
-            prefetchLogs();
-        }
-        return call.handle((position, error) ->
-                error == null ? message.setCommitPosition(position) : message.setNegotiatesPosition(true));
-    }
-
-    /** Lets the owners' round trips to the leader overlap that of the position. */
-    private void prefetchLogs() {
-        for (int index = 1; index < shardsOfNodes.size(); index++) {
-            fragment.mailboxes.sendMessage(
-                    index,
-                    QueryMessage.newBuilder()
-                            .setPrefetch(LogPrefetch.newBuilder().addAllShards(shardsOfNodes.get(index))));
-        }
-        if (!shardsOfNodes.getFirst().isEmpty()) {
-            cluster.prefetchLog(shardsOfNodes.getFirst());
-        }
+        return readCommitPosition()
+                .handle((position, error) ->
+                        error == null ? message.setCommitPosition(position) : message.setNegotiatesPosition(true));
     }
 
     /** Does not block. Completes when this node can run the plan. */

@@ -26,19 +26,8 @@ public interface QueryCluster {
     /** Does not block. Completes with a position that includes every write to the tenant of {@code table} acknowledged before the call. */
     CompletableFuture<Long> readCommitPosition(TableDefinition table);
 
-    /** Returns whether the last two results of {@link #readCommitPosition} for {@code table} are recent and differ. */
-    default boolean isPositionAdvancing(TableDefinition table) {
-        return false;
-    }
-
     /** Returns a read of one or more of this node's {@code shards}. */
     ShardRead beginRead(List<ShardId> shards);
-
-    /** Starts to bring this node's {@code shards} to the end of the log. Does not block, and ignores failures. */
-    default void prefetchLog(List<ShardId> shards) {
-        ShardRead read = beginRead(shards);
-        var _ = read.holdPosition().whenComplete((_, _) -> read.close());
-    }
 
     /** Returns the live row count of a shard's latest state. Throws NOT_OWNER if this node lacks the shard. */
     long countLiveRows(ShardId shard);

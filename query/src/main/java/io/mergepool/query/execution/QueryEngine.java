@@ -360,8 +360,6 @@ public final class QueryEngine implements AutoCloseable {
         Registration registration = registrationsByQueryId.get(message.getQueryId());
         if (message.hasFragment()) {
             startFragment(message.getQueryId(), message.getFragment(), link);
-        } else if (message.hasPrefetch()) {
-            cluster.prefetchLog(message.getPrefetch().getShardsList());
         } else if (registration != null) {
             registration.fragment.receiveMessage(message);
         }
