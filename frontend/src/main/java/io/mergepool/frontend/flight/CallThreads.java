@@ -1,14 +1,14 @@
 package io.mergepool.frontend.flight;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import com.google.protobuf.MessageLite;
 import io.grpc.Context;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
-import org.apache.arrow.flight.impl.Flight;
 
 /**
- * The threads of a DoGet call. A server that puts them into the call's context delivers all events of a call with a
- * {@linkplain #isSmallTicket small ticket} on the network thread, and the handler changes threads by itself.
+ * The threads of a DoGet or GetFlightInfo call. A server that puts them into the call's context delivers all events of a call with a
+ * {@linkplain #isSmallRequest small request} on the network thread, and the handler changes threads by itself.
  *
  * @param isTableCached whether the warehouse finds the caller's table of that name without blocking
  */
@@ -19,18 +19,18 @@ public record CallThreads(Executor networkThread, Executor blockingExecutor, Pre
     static final CallThreads BLOCKING =
             new CallThreads(MoreExecutors.directExecutor(), MoreExecutors.directExecutor(), _ -> false);
 
-    /** The reservation of every call covers such a ticket's objects. */
-    private static final int MAX_SMALL_TICKET_BYTES = 2048;
+    /** The reservation of every call covers such a request's objects. */
+    private static final int MAX_SMALL_REQUEST_BYTES = 2048;
 
-    public static boolean isSmallTicket(Object request) {
-        return request instanceof Flight.Ticket ticket && ticket.getTicket().size() <= MAX_SMALL_TICKET_BYTES;
+    public static boolean isSmallRequest(Object request) {
+        return ((MessageLite) request).getSerializedSize() <= MAX_SMALL_REQUEST_BYTES;
     }
 
     /** Returns the threads of the call that this thread is handling. Their tasks run in that call's context. */
-    static CallThreads getThreads(Flight.Ticket ticket) {
+    static CallThreads getThreads(MessageLite request) {
         Context context = Context.current();
         CallThreads threads = KEY.get(context);
-        return threads == null || !isSmallTicket(ticket)
+        return threads == null || !isSmallRequest(request)
                 ? BLOCKING
                 : new CallThreads(
                         context.fixedContextExecutor(threads.networkThread),

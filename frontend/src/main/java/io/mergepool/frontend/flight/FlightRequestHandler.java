@@ -61,6 +61,8 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
     private static final String CLOSE_ACTION = "ClosePreparedStatement";
     private static final String LAST_BATCH_NUMBER_ACTION = "GetLastBatchNumber";
 
+    private record PlannedQuery(Session session, StatementHandle handle, StatementPlan.Query plan) {}
+
     private final BiFunction<String, BooleanSupplier, Session> sessionFactory;
     private final StatementCache statements;
     private final EncoderCache encoders = new EncoderCache();
@@ -103,32 +105,77 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
 
     @Override
     public void getFlightInfo(Flight.FlightDescriptor descriptor, StreamObserver<Flight.FlightInfo> responses) {
-        sendResponses(responses, () -> {
-            Any command = FlightMessages.parseCommand(descriptor);
-            StatementHandle handle = findHandle(command);
-            Flight.FlightInfo.Builder info = Flight.FlightInfo.newBuilder()
-                    .setFlightDescriptor(descriptor)
-                    .setTotalRecords(-1)
-                    .setTotalBytes(-1)
-                    .setOrdered(true);
-            if (handle == null) {
-                info.setSchema(MetadataQueries.getEncodedSchema(command));
-            } else {
-                Session session = createSession();
-                if (isQuery(session, handle)) {
-                    List<Column> columns = listResultColumns(session, handle);
-                    info.setSchema(encoders.getEncoder(columns).getSchemaMessage());
-                    command = Any.pack(AnnouncedColumns.addToHandle(
-                            handle, columns, CallAuthenticator.getCaller().headers()));
-                } else {
-                    // An update runs now: a client that needs no result may never use the ticket.
-                    command = RowCountTickets.createTicket(executeUpdate(session, handle));
-                    info.setSchema(encoders.getEncoder(List.of()).getSchemaMessage());
-                }
+        CallThreads threads = CallThreads.getThreads(descriptor);
+        Optional<PlannedQuery> query = tryPlanQuery(() -> FlightMessages.parseCommand(descriptor), threads);
+        if (query.isPresent()) {
+            sendResponses(
+                    responses,
+                    () -> List.of(describeQuery(
+                            descriptor, query.get().handle(), query.get().plan().columns())));
+        } else {
+            threads.blockingExecutor()
+                    .execute(() -> sendResponses(responses, () -> List.of(describeCommand(descriptor))));
+        }
+    }
+
+    /** May block. */
+    private Flight.FlightInfo describeCommand(Flight.FlightDescriptor descriptor) {
+        Any command = FlightMessages.parseCommand(descriptor);
+        StatementHandle handle = findHandle(command);
+        if (handle == null) {
+            return createFlightInfo(descriptor, MetadataQueries.getEncodedSchema(command), command);
+        }
+        Session session = createSession();
+        if (isQuery(session, handle)) {
+            return describeQuery(descriptor, handle, listResultColumns(session, handle));
+        }
+        // An update runs now: a client that needs no result may never use the ticket.
+        return createFlightInfo(
+                descriptor,
+                encoders.getEncoder(List.of()).getSchemaMessage(),
+                RowCountTickets.createTicket(executeUpdate(session, handle)));
+    }
+
+    private Flight.FlightInfo describeQuery(
+            Flight.FlightDescriptor descriptor, StatementHandle handle, List<Column> columns) {
+        return createFlightInfo(
+                descriptor,
+                encoders.getEncoder(columns).getSchemaMessage(),
+                Any.pack(AnnouncedColumns.addToHandle(
+                        handle, columns, CallAuthenticator.getCaller().headers())));
+    }
+
+    private static Flight.FlightInfo createFlightInfo(
+            Flight.FlightDescriptor descriptor, ByteString schema, Any ticket) {
+        Flight.FlightInfo.Builder info = Flight.FlightInfo.newBuilder()
+                .setFlightDescriptor(descriptor)
+                .setTotalRecords(-1)
+                .setTotalBytes(-1)
+                .setOrdered(true)
+                .setSchema(schema);
+        info.addEndpointBuilder().getTicketBuilder().setTicket(ticket.toByteString());
+        return info.build();
+    }
+
+    /** Returns nothing unless this is a network thread, and {@code command} is a query that can be planned on it. Does not block. */
+    private Optional<PlannedQuery> tryPlanQuery(Supplier<Any> command, CallThreads threads) {
+        try {
+            StatementHandle handle = threads.equals(CallThreads.BLOCKING) ? null : findHandle(command.get());
+            if (handle == null || handle.hasParameterRows()) {
+                return Optional.empty();
             }
-            info.addEndpointBuilder().getTicketBuilder().setTicket(command.toByteString());
-            return List.of(info.build());
-        });
+            Session session = createSession();
+            Optional<StatementPlan.Query> plan = statements.tryPlanQuery(
+                    session,
+                    handle.getSql(),
+                    SqlValues.fromMessages(handle.getParametersList()),
+                    threads.isTableCached());
+            plan.ifPresent(query -> AnnouncedColumns.checkColumns(handle, query.columns()));
+            return plan.map(query -> new PlannedQuery(session, handle, query));
+        } catch (RuntimeException _) {
+            // Full planning reports the error, unless a current catalog resolves it.
+            return Optional.empty();
+        }
     }
 
     private boolean isQuery(Session session, StatementHandle handle) {
@@ -208,44 +255,29 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
     public void doGet(Flight.Ticket ticket, StreamObserver<Flight.FlightData> responses) {
         ResultStream stream = new ResultStream(
                 (ServerCallStreamObserver<Flight.FlightData>) responses, CallThreads.getThreads(ticket));
-        if (stream.threads.equals(CallThreads.BLOCKING) || !tryStartQuery(ticket, stream)) {
-            stream.threads.blockingExecutor().execute(() -> runTicket(ticket, stream));
-        }
+        tryPlanQuery(() -> FlightMessages.parseMessage(Any.parser(), ticket.getTicket()), stream.threads)
+                .ifPresentOrElse(
+                        query -> startQuery(ticket, stream, query),
+                        () -> stream.threads.blockingExecutor().execute(() -> runTicket(ticket, stream)));
     }
 
-    /** Starts a query that can be planned on the network thread, and returns whether {@code ticket} has one. Does not block. */
-    private boolean tryStartQuery(Flight.Ticket ticket, ResultStream stream) {
-        try {
-            StatementHandle handle = findHandle(FlightMessages.parseMessage(Any.parser(), ticket.getTicket()));
-            if (handle == null || handle.hasParameterRows()) {
-                return false;
-            }
-            Session session = createSession();
-            Optional<StatementPlan.Query> plan = statements.tryPlanQuery(
-                    session,
-                    handle.getSql(),
-                    SqlValues.fromMessages(handle.getParametersList()),
-                    stream.threads.isTableCached());
-            if (plan.isEmpty()) {
-                return false;
-            }
-            AnnouncedColumns.checkColumns(handle, plan.get().columns());
-            ArrowResultEncoder encoder = encoders.getEncoder(plan.get().columns());
-            Function<BatchIterator, QueryResult> opener =
-                    batches -> QueryResult.openResult(session, batches, encoder, stream.responses, idleMonitor);
-            var _ = session.startQuery(plan.get().plan(), handle.getSql())
-                    .thenAcceptAsync(
-                            query -> finishQuery(ticket, stream, query, opener),
-                            Context.current().fixedContextExecutor(Runnable::run))
-                    .exceptionally(error -> {
-                        sendError(stream.responses, error);
-                        return null;
-                    });
-            return true;
-        } catch (RuntimeException _) {
-            // runTicket reports the error, unless a current catalog resolves it.
-            return false;
-        }
+    /** Runs on the network thread. */
+    private void startQuery(Flight.Ticket ticket, ResultStream stream, PlannedQuery planned) {
+        Function<BatchIterator, QueryResult> opener = batches -> QueryResult.openResult(
+                planned.session(),
+                batches,
+                encoders.getEncoder(planned.plan().columns()),
+                stream.responses,
+                idleMonitor);
+        var _ = planned.session()
+                .startQuery(planned.plan().plan(), planned.handle().getSql())
+                .thenAcceptAsync(
+                        query -> finishQuery(ticket, stream, query, opener),
+                        Context.current().fixedContextExecutor(Runnable::run))
+                .exceptionally(error -> {
+                    sendError(stream.responses, error);
+                    return null;
+                });
     }
 
     /** Runs on the network thread. */

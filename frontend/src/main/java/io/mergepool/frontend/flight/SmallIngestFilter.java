@@ -12,7 +12,7 @@ import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementIngest;
 /**
  * Tests the messages of one DoPut call, in order, for whether handling them takes about a millisecond and cannot block.
  * That holds for the schema and the first record batch of a small ingest, and for the end of the stream after them.
- * It holds for every small batch of an ingest stream.
+ * It holds for every small batch of an ingest stream, and for one row of a query's parameters.
  */
 public final class SmallIngestFilter implements Predicate<Flight.FlightData> {
     /** Columns of NULLs take no bytes in a message. */
@@ -23,6 +23,7 @@ public final class SmallIngestFilter implements Predicate<Flight.FlightData> {
     private boolean hasBatch;
     private String tableName = "";
     private boolean isStream;
+    private boolean bindsParameters;
 
     /** @param isTableCached whether the warehouse finds the caller's table of that name without blocking */
     public SmallIngestFilter(Predicate<String> isTableCached) {
@@ -34,7 +35,7 @@ public final class SmallIngestFilter implements Predicate<Flight.FlightData> {
         try {
             return message.getSerializedSize() <= IngestStreams.MAX_SMALL_MESSAGE_BYTES
                     && (hasCommand ? testBatch(message) : testCommand(message))
-                    && isTableCached.test(tableName);
+                    && (bindsParameters || isTableCached.test(tableName));
         } catch (RuntimeException _) {
             // The call's handler reports what is malformed.
             return false;
@@ -44,8 +45,10 @@ public final class SmallIngestFilter implements Predicate<Flight.FlightData> {
     private boolean testCommand(Flight.FlightData message) {
         hasCommand = true;
         Any command = FlightMessages.parseCommand(message.getFlightDescriptor());
-        if (!FlightMessages.getTypeName(command).equals("CommandStatementIngest")) {
-            return false;
+        String typeName = FlightMessages.getTypeName(command);
+        if (!typeName.equals("CommandStatementIngest")) {
+            bindsParameters = typeName.equals("CommandPreparedStatementQuery");
+            return bindsParameters;
         }
         CommandStatementIngest ingest =
                 FlightMessages.parseMessage(CommandStatementIngest.parser(), command.getValue());
@@ -57,12 +60,12 @@ public final class SmallIngestFilter implements Predicate<Flight.FlightData> {
     private boolean testBatch(Flight.FlightData message) {
         boolean isOnlyBatch = isStream || !hasBatch;
         hasBatch = true;
-        return isOnlyBatch && isSmallBatch(message);
+        return isOnlyBatch && isSmallBatch(message, bindsParameters ? 1 : MAX_ROW_COUNT);
     }
 
-    private static boolean isSmallBatch(Flight.FlightData message) {
+    private static boolean isSmallBatch(Flight.FlightData message, int maxRowCount) {
         Message header = Message.getRootAsMessage(message.getDataHeader().asReadOnlyByteBuffer());
         return header.headerType() == MessageHeader.RecordBatch
-                && ((RecordBatch) header.header(new RecordBatch())).length() <= MAX_ROW_COUNT;
+                && ((RecordBatch) header.header(new RecordBatch())).length() <= maxRowCount;
     }
 }

@@ -9,6 +9,8 @@ import io.mergepool.common.IngestStreams;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.arrow.flight.impl.Flight;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandPreparedStatementQuery;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandPreparedStatementUpdate;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementIngest;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementUpdate;
 import org.apache.arrow.vector.ipc.message.ArrowRecordBatch;
@@ -35,6 +37,16 @@ class SmallIngestFilterTest {
                         createBatch(10, 100),
                         createBatch(SmallIngestFilter.MAX_ROW_COUNT + 1, 0)))
                 .containsExactly(true, true, true, false);
+    }
+
+    @Test
+    void acceptsOneRowOfParametersOfQuery() {
+        Flight.FlightData command = createCommand(CommandPreparedStatementQuery.getDefaultInstance());
+
+        assertThat(testMessages(command, createBatch(1, 8))).containsExactly(true, true);
+        assertThat(testMessages(command, createBatch(2, 16))).containsExactly(true, false);
+        assertThat(testMessages(createCommand(CommandPreparedStatementUpdate.getDefaultInstance())))
+                .containsExactly(false);
     }
 
     @Test

@@ -68,7 +68,7 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
         @Nullable
         Predicate<Object> messageFilter;
 
-        /** Set for a DoGet call that starts on the network thread. */
+        /** Set for a DoGet or GetFlightInfo call that starts on the network thread. */
         @Nullable
         CallThreads queryThreads;
 
@@ -171,12 +171,10 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
                 SmallIngestFilter filter = new SmallIngestFilter(isTableCached);
                 state.messageFilter = message -> filter.test((Flight.FlightData) message);
                 state.blockingExecutor = executor;
-            } else if ("DoGet".equals(methodName)) {
-                state.messageFilter = CallThreads::isSmallTicket;
+            } else if ("DoGet".equals(methodName) || "GetFlightInfo".equals(methodName)) {
+                state.messageFilter = CallThreads::isSmallRequest;
                 state.queryThreads =
                         new CallThreads(networkThreads.findCurrentThread().orElseThrow(), executor, isTableCached);
-            } else if ("GetFlightInfo".equals(methodName)) {
-                state.messageFilter = _ -> false;
             }
         }
         // Only the handler requests messages, so gRPC reads none before the caller is authenticated.

@@ -145,7 +145,7 @@ public final class QueryEngine implements AutoCloseable {
                             : Optional.<ScheduledExecutorService>empty())
                     .map(thread -> attempt.startOnNetworkThread(thread).thenApply(_ -> query))
                     .orElseGet(() -> CompletableFuture.completedFuture(query));
-        } catch (MergepoolException error) {
+        } catch (RuntimeException error) {
             return CompletableFuture.completedFuture(() -> {
                 throw error;
             });
