@@ -49,6 +49,10 @@ With these, none of 160 rows returned. Their cost in latency was not measured.
 
 What remains: a client that cancels before its timeout, or whose request waited in a socket, can be overtaken for the rest of that deadline, normally 250 ms. An HTTP/2 proxy answers PINGs itself. Writes in several parts, and other statements that are paused after their PING, have no deadline. A request id closes all of these, and the Java client always sends one.
 
+## A release before the expiry
+
+A stopping node revokes its own lease early, so a call in flight still carried a valid stamp. One of 400 random seeds showed a leader that accepted such a call 24 ms after the revocation. The node now stops stamping first, and releases the lease once its stamped calls are answered or their stamps have expired. Waiting out the lease at every stop would be simpler, and would add the lease's duration to each node of a rolling restart.
+
 ## The next incarnation
 
 A revoked process closes every socket, its listener included, before it joins again, so no accepted request reaches the next incarnation. A peer's call names its recipient's incarnation. A client that connects afterwards is still waiting, and gets a PING like any other.

@@ -170,11 +170,16 @@ public final class StorageShardHost implements ShardHost {
             context.scheduleTask(context.configuration.tickInterval(), () -> releaseLease(drainStartNanos));
             return;
         }
-        context.handleResult(
-                shards.log
-                        .resignStreams()
-                        .thenCompose(_ -> shards.lease.getLease().release()),
-                _ -> context.termination.complete(false));
+        context.handleResult(shards.log.resignStreams(), _ -> releaseLeaseAfterStampedCalls());
+    }
+
+    private void releaseLeaseAfterStampedCalls() {
+        shards.leaseStamper.stopStamping();
+        if (shards.leaseStamper.hasAdmissibleCalls() && SafetyRule.LEASE_RELEASE_WAITS_FOR_STAMPED_CALLS.isEnforced()) {
+            context.scheduleTask(context.configuration.tickInterval(), this::releaseLeaseAfterStampedCalls);
+            return;
+        }
+        context.handleResult(shards.lease.getLease().release(), _ -> context.termination.complete(false));
     }
 
     /** Ends the host without any write, as a revocation would, and returns {@link #getTermination}. */

@@ -93,6 +93,24 @@ class SenderFenceTest {
         assertThat(readIds()).containsExactly(1L);
     }
 
+    @DetectsRemoval(SafetyRule.LEASE_RELEASE_WAITS_FOR_STAMPED_CALLS)
+    void stoppingSenderKeepsItsLeaseWhileCallIsInFlight() {
+        script.cluster.network.unblockLink("sender", SimulatedNetwork.STORE_NAME);
+        leader.process.pause(true);
+        sendRow(2);
+        CompletableFuture<Void> stop = sender.host.stop();
+        simulator.advanceTime(Duration.ofMillis(500));
+        assertThat(script.cluster.bucketChecker.isRevoked(sender.host.getNodeId()))
+                .isFalse();
+
+        leader.process.resume();
+        simulator.waitForResult(stop);
+
+        assertThat(script.cluster.bucketChecker.isRevoked(sender.host.getNodeId()))
+                .isTrue();
+        assertThat(readIds()).containsExactly(1L, 2L);
+    }
+
     private void sendRowWithDeadline(long id) {
         long deadlineNanos =
                 sender.process.getNanoTime() + Duration.ofMillis(200).toNanos();

@@ -24,6 +24,15 @@ public final class LeaseStamper {
     private final Lease lease;
     private final Map<String, PeerClock> clocksByNodeId = new ConcurrentHashMap<>();
 
+    /** The calls whose stamp spares the receiver a read of the lease, and that have not ended. */
+    private int openCallCount;
+
+    private long lastExpiryNanos;
+    /** A failed call may arrive late, and is then admitted until this time. */
+    private OptionalLong failedCallExpiryNanos = OptionalLong.empty();
+
+    private boolean isStopped;
+
     LeaseStamper(HostContext context, Lease lease) {
         this.context = context;
         this.lease = lease;
@@ -39,18 +48,47 @@ public final class LeaseStamper {
         return clock != null && !context.hasElapsed(clock.receiptNanos(), maxAge);
     }
 
-    /** @param deadlineNanos the time on this node's clock by which the receiver refuses the call */
-    public SenderLease createStamp(String receiverId, OptionalLong deadlineNanos) {
+    /**
+     * Pass the result to {@link #recordCallEnd} afterwards.
+     *
+     * @param deadlineNanos the time on this node's clock by which the receiver refuses the call
+     */
+    public synchronized SenderLease createStamp(String receiverId, OptionalLong deadlineNanos) {
         SenderLease.Builder stamp = SenderLease.newBuilder().setNodeId(context.nodeId);
         PeerClock clock = clocksByNodeId.get(receiverId);
         if (clock == null) {
             deadlineNanos.ifPresent(_ -> stamp.setDeadlineNanos(0));
         } else {
             stamp.setReceiverClock(clock.reading());
-            lease.findExpiryNanos().ifPresent(nanos -> stamp.setLeaseNanos(convertTime(nanos, clock)));
+            OptionalLong expiryNanos = isStopped ? OptionalLong.empty() : lease.findExpiryNanos();
+            expiryNanos.ifPresent(nanos -> stamp.setLeaseNanos(convertTime(nanos, clock)));
+            if (stamp.getLeaseNanos() > 0) {
+                openCallCount++;
+                lastExpiryNanos = expiryNanos.orElseThrow();
+            }
             deadlineNanos.ifPresent(nanos -> stamp.setDeadlineNanos(convertTime(nanos, clock)));
         }
         return stamp.build();
+    }
+
+    public synchronized void recordCallEnd(SenderLease stamp, boolean hasResponse) {
+        if (stamp.getLeaseNanos() > 0) {
+            openCallCount--;
+            if (!hasResponse) {
+                failedCallExpiryNanos = OptionalLong.of(lastExpiryNanos);
+            }
+        }
+    }
+
+    /** Makes the receivers of later calls read the lease, so that it can be released before its expiry. */
+    public synchronized void stopStamping() {
+        isStopped = true;
+    }
+
+    /** Returns whether a receiver may still admit a call without reading the lease. */
+    public synchronized boolean hasAdmissibleCalls() {
+        OptionalLong expiryNanos = openCallCount > 0 ? OptionalLong.of(lastExpiryNanos) : failedCallExpiryNanos;
+        return expiryNanos.isPresent() && context.loop.getNanoTime() - expiryNanos.getAsLong() < 0;
     }
 
     private static long convertTime(long localNanos, PeerClock clock) {

@@ -105,6 +105,9 @@ final class LeaderConnection {
         }
         var _ = response.whenComplete((value, error) -> {
             current.calls().remove(call);
+            if (request.hasSenderLease()) {
+                localLeaders.leaseStamper.recordCallEnd(request.getSenderLease(), error == null);
+            }
             if (error == null) {
                 hasResponse = true;
                 localLeaders.leaseStamper.recordClock(leaderId, value.getClock());
