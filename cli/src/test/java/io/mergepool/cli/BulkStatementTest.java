@@ -1,6 +1,10 @@
 package io.mergepool.cli;
 
+import java.util.concurrent.Callable;
+import io.mergepool.protocol.Manifest;
+import io.mergepool.store.StoredMessages;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.mergepool.cluster.LocalCluster;
@@ -106,6 +110,132 @@ class BulkStatementTest {
         cluster.runCommand("compact", "--tenant", tenantName, "--table=pages", "--wait")
                 .requireOutput();
         assertThat(cluster.runSql(tenantName, totals)).isEqualTo(expectedTotals);
+    }
+
+    /** Starts {@code sql} while the pool is down, calls {@code action} once every shard has a reservation, and starts the pool. */
+    private static CompletableFuture<String> runBeforeSort(
+            TestCluster cluster, String tenantName, String sql, Callable<?> action) throws Exception {
+        LocalCluster processes = cluster.getLocalCluster();
+        processes.signalProcess(processes.findActiveScheduler().orElseThrow().name(), Signal.KILL);
+        try {
+            CompletableFuture<String> statement =
+                    CompletableFuture.supplyAsync(() -> cluster.runSql(tenantName, sql), Thread::startVirtualThread);
+            TestCluster.waitUntil("every shard has a reservation", () -> countReservations(cluster) == 4);
+            action.call();
+            return statement;
+        } finally {
+            cluster.runCommand("cluster", "start").requireOutput();
+        }
+    }
+
+    private static long countReservations(TestCluster cluster) {
+        try (S3ObjectStore store = cluster.openStore()) {
+            return store.list("").join().stream()
+                    .map(ObjectSummary::key)
+                    .filter(key -> key.endsWith("/manifest"))
+                    .flatMap(key -> store.get(key).join().stream()
+                            .map(object -> StoredMessages.decodeMessage(key, object.body(), Manifest.parser())))
+                    .filter(manifest -> manifest.hasBulk() && !manifest.getIsDropped())
+                    .count();
+        }
+    }
+
+    private static void waitForCleanup(TestCluster cluster) throws Exception {
+        try (S3ObjectStore store = cluster.openStore()) {
+            TestCluster.waitUntil(
+                    "no staged file or reservation is left",
+                    () -> listStagedKeys(store).isEmpty() && countReservations(cluster) == 0);
+        }
+    }
+
+    private static long countRows(TestCluster cluster, String tenantName, String source) throws IOException {
+        return cluster.fetchRows("sql", "--tenant", tenantName, "SELECT count(*) AS row_count FROM " + source)
+                .get(0)
+                .get("row_count")
+                .asLong();
+    }
+
+    @Test
+    void revivesNoRowAfterTruncation(TestCluster cluster) throws Exception {
+        String tenantName = createTenantWithItems(cluster);
+
+        runBeforeSort(cluster, tenantName, UPDATE, () -> cluster.runSql(tenantName, "TRUNCATE TABLE items"))
+                .join();
+
+        assertThat(countRows(cluster, tenantName, "items")).isZero();
+        waitForCleanup(cluster);
+    }
+
+    @Test
+    void addsNoRowToRecreatedTable(TestCluster cluster) throws Exception {
+        String tenantName = createTenantWithItems(cluster);
+        String recreation = "DROP TABLE items; CREATE TABLE items (id BIGINT PRIMARY KEY, generation BIGINT)";
+
+        // The UPDATE finds either no table or the new one.
+        runBeforeSort(cluster, tenantName, UPDATE, () -> cluster.runSql(tenantName, recreation))
+                .exceptionally(error -> {
+                    assertThat(error).hasMessageContaining("does not exist");
+                    return "";
+                })
+                .join();
+
+        assertThat(countRows(cluster, tenantName, "items")).isZero();
+        waitForCleanup(cluster);
+    }
+
+    @Test
+    void commitsAcrossAddedColumn(TestCluster cluster) throws Exception {
+        String tenantName = createTenantWithItems(cluster);
+        String edits = "ALTER TABLE items ADD COLUMN note VARCHAR; INSERT INTO items VALUES (7, 1, 'x', 'new')";
+
+        runBeforeSort(cluster, tenantName, UPDATE, () -> cluster.runSql(tenantName, edits))
+                .join();
+
+        assertThat(countRows(cluster, tenantName, "items WHERE generation = 1 AND note IS NULL"))
+                .isEqualTo(ROW_COUNT - 1);
+        assertThat(countRows(cluster, tenantName, "items WHERE note = 'new'")).isEqualTo(1);
+    }
+
+    @Test
+    void leavesNothingAfterCancellation(TestCluster cluster) throws Exception {
+        String tenantName = createTenantWithItems(cluster);
+
+        CompletableFuture<String> update = runBeforeSort(cluster, tenantName, UPDATE, () -> {
+            JsonNode statements = cluster.fetchRows("query", "list", "--tenant", tenantName);
+            assertThat(statements).hasSize(1);
+            return cluster.runCommand(
+                            "query", "cancel", statements.get(0).get("query_id").asText())
+                    .requireOutput();
+        });
+
+        assertThatThrownBy(update::join).hasMessageContaining("query cancel");
+        waitForCleanup(cluster);
+        assertThat(readGeneration(cluster, tenantName)).isZero();
+    }
+
+    @Test
+    void insertsIntoTableWithVersionColumnBesideFeed(TestCluster cluster) throws Exception {
+        String tenantName = createTenantWithItems(cluster);
+        cluster.runSql(
+                tenantName,
+                "CREATE TABLE copies (id BIGINT PRIMARY KEY, version BIGINT NOT NULL, payload VARCHAR) WITH (shard_count = 4, version_column = version)");
+        CompletableFuture<String> insert = CompletableFuture.supplyAsync(
+                () -> cluster.runSql(tenantName, "INSERT INTO copies SELECT id, 5, payload FROM items"),
+                Thread::startVirtualThread);
+
+        int writeCount = 0;
+        for (; !insert.isDone(); writeCount++) {
+            cluster.runSql(
+                    tenantName,
+                    "INSERT INTO copies VALUES (%d, 4, 'older'), (%d, 6, 'newer')"
+                            .formatted(2 * writeCount, 2 * writeCount + 1));
+        }
+
+        insert.join();
+        assertThat(countRows(cluster, tenantName, "copies WHERE version = 6 AND payload = 'newer'"))
+                .isEqualTo(writeCount);
+        assertThat(countRows(cluster, tenantName, "copies WHERE version = 5 AND length(payload) = 1536"))
+                .isEqualTo(ROW_COUNT - writeCount);
     }
 
     @Test
