@@ -1,5 +1,9 @@
 package io.mergepool.cli;
 
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.arrow.vector.types.pojo.Schema;
+import io.mergepool.cli.load.InputFiles;
 import io.mergepool.cli.load.FileStager;
 import io.mergepool.cli.load.InputOptions;
 import io.mergepool.cli.load.StagedRows;
@@ -22,10 +26,13 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "load",
         description = {
-            "Loads a CSV, JSON Lines or Parquet file into a table.",
-            "Checks the whole file before it sends a row. Of two rows with one key, the later one wins."
+            "Loads CSV, JSON Lines or Parquet files into a table, as one commit.",
+            "Checks all files before it sends a row. Of two rows with one key, the later one wins."
         })
 final class LoadCommand implements Callable<Integer> {
+    private static final String NO_ROWS_OUTCOME = "No rows were loaded.";
+    private static final String UNKNOWN_OUTCOME = "The load may or may not be committed. Running it again is safe.";
+
     @Spec
     private CommandSpec spec;
 
@@ -37,15 +44,16 @@ final class LoadCommand implements Callable<Integer> {
 
     @Parameters(
             paramLabel = "FILE",
-            description = "The file, or - for standard input. A text file may be compressed with gzip.")
-    private Path file;
+            arity = "1..*",
+            description = "A file, a directory of files, or - for standard input. A text file may be compressed with gzip.")
+    private List<Path> paths;
 
     @Option(
             names = "--producer-id",
             paramLabel = "ID",
             showDefaultValue = CommandLine.Help.Visibility.NEVER,
             description =
-                    "With the same ID, a second run of an unchanged file within 24 hours skips the rows that the first loaded. Default: a new one.")
+                    "With the same ID, a second run of unchanged files within 24 hours changes nothing if the first has loaded them. Default: a new one.")
     private @Nullable String producerId;
 
     @Mixin
@@ -54,7 +62,7 @@ final class LoadCommand implements Callable<Integer> {
     @Mixin
     private InputOptions input;
 
-    private volatile String partialOutcome = "No rows were loaded.";
+    private volatile String interruptedOutcome = NO_ROWS_OUTCOME;
 
     @Override
     public Integer call() throws IOException {
@@ -68,21 +76,15 @@ final class LoadCommand implements Callable<Integer> {
         long startNanos = System.nanoTime();
         long rowCount;
         Thread interruptReporter =
-                new Thread(() -> spec.commandLine().getErr().println("\nInterrupted. " + partialOutcome));
+                new Thread(() -> spec.commandLine().getErr().println("\nInterrupted. " + interruptedOutcome));
         Runtime.getRuntime().addShutdownHook(interruptReporter);
         ProgressBar bar = new ProgressBar(spec.commandLine().getErr());
         BackpressureRetries retries = new BackpressureRetries(new RetryReporter(bar::printMessage));
         try (bar;
                 MergepoolClient client = connection.connectAsTenant(tenantName).withRetryListener(retries)) {
-            FileStager stager = new FileStager(
-                    input,
-                    client.getTableSchema(tableName),
-                    client.listKeyColumnNames(tableName),
-                    fraction -> bar.showProgress(fraction, "checking the file"));
-            try (StagedRows rows = stager.stageFile(file, client.getAllocator())) {
-                stager.listNotes().forEach(bar::printMessage);
-                sendRows(new BatchSender(client, retries, tableName, rows, producerId), rows, bar);
+            try (StagedRows rows = stageFiles(client, bar)) {
                 rowCount = rows.getRowCount();
+                sendRows(new LoadSender(client, retries, tableName, rows, sentRowCount -> showSentRows(bar, sentRowCount, rows.getRowCount())));
             }
         } finally {
             Runtime.getRuntime().removeShutdownHook(interruptReporter);
@@ -95,27 +97,43 @@ final class LoadCommand implements Callable<Integer> {
         return 0;
     }
 
-    /** Sends one batch at a time, so that the rows apply in the file's order and a failure leaves a known prefix. */
-    private void sendRows(BatchSender sender, StagedRows rows, ProgressBar bar) throws IOException {
-        long sentRowCount = 0;
-        while (sender.loadNextBatch()) {
-            int batchRowCount = rows.getBatch().getRowCount();
-            partialOutcome =
-                    "The first %d of %d rows were loaded, and some of the next %d may have been. Loading the file again is safe."
-                            .formatted(sentRowCount, rows.getRowCount(), batchRowCount);
-            sendBatch(sender);
-            sentRowCount += batchRowCount;
-            bar.showProgress(
-                    (double) sentRowCount / rows.getRowCount(),
-                    "%d of %d rows loaded".formatted(sentRowCount, rows.getRowCount()));
+    private StagedRows stageFiles(MergepoolClient client, ProgressBar bar) throws IOException {
+        Schema schema = client.getTableSchema(tableName);
+        List<String> keyColumnNames = client.listKeyColumnNames(tableName);
+        List<Path> files = InputFiles.listFiles(paths, schema);
+        List<FileStager> stagers = IntStream.range(0, files.size())
+                .mapToObj(index -> new FileStager(
+                        input,
+                        schema,
+                        keyColumnNames,
+                        fraction -> bar.showProgress((index + fraction) / files.size(), "checking " + files.get(index).getFileName())))
+                .toList();
+        StagedRows rows = stagers.getFirst().stageFile(files.getFirst(), client.getAllocator());
+        try {
+            for (int index = 1; index < files.size(); index++) {
+                stagers.get(index).appendFile(files.get(index), rows, client.getAllocator());
+            }
+            stagers.stream().flatMap(stager -> stager.listNotes().stream()).distinct().forEach(bar::printMessage);
+            return rows;
+        } catch (IOException | RuntimeException error) {
+            rows.close();
+            throw error;
         }
     }
 
-    private void sendBatch(BatchSender sender) {
+    private static void showSentRows(ProgressBar bar, long sentRowCount, long rowCount) {
+        bar.showProgress(
+                (double) sentRowCount / rowCount,
+                sentRowCount == rowCount ? "committing" : "%d of %d rows sent".formatted(sentRowCount, rowCount));
+    }
+
+    private void sendRows(LoadSender sender) throws IOException {
+        interruptedOutcome = UNKNOWN_OUTCOME;
         try {
-            sender.sendBatch();
+            sender.sendRows(producerId);
         } catch (MergepoolException error) {
-            throw new MergepoolException(error.getCode(), error.getMessage() + ". " + partialOutcome, error);
+            String outcome = error.getCode() == ErrorCode.UNAVAILABLE ? UNKNOWN_OUTCOME : NO_ROWS_OUTCOME;
+            throw new MergepoolException(error.getCode(), error.getMessage() + ". " + outcome, error);
         }
     }
 }

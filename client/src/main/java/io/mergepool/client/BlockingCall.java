@@ -1,5 +1,6 @@
 package io.mergepool.client;
 
+import java.util.Iterator;
 import com.google.protobuf.MessageLite;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
@@ -10,8 +11,8 @@ import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -19,14 +20,19 @@ import org.jspecify.annotations.Nullable;
 final class BlockingCall<Q, R> implements AutoCloseable {
     private static final int PREFETCH_COUNT = 4;
 
-    /** A response, the error that ended the call, or neither for its successful end. */
-    private record Event<R>(@Nullable R response, @Nullable MergepoolException error) {}
+    /** The server's readiness for a request, a response, the error that ended the call, or none of these for its successful end. */
+    private record Event<R>(boolean isReadiness, @Nullable R response, @Nullable MergepoolException error) {
+        Event(@Nullable R response, @Nullable MergepoolException error) {
+            this(false, response, error);
+        }
+    }
 
     private final NodeConnection connection;
     private final ClientCall<Q, R> call;
     private final Duration responseTimeout;
-    // Flow control bounds the queue at PREFETCH_COUNT + 1.
-    private final BlockingQueue<Event<R>> events = new LinkedBlockingQueue<>();
+    // Flow control bounds the responses at PREFETCH_COUNT.
+    private final BlockingDeque<Event<R>> events = new LinkedBlockingDeque<>();
+    private volatile boolean isWaitingToSend;
     private @Nullable Event<R> finalEvent;
     private int unreplacedResponseCount;
 
@@ -52,7 +58,7 @@ final class BlockingCall<Q, R> implements AutoCloseable {
         return blockingCall;
     }
 
-    /** Starts a call for {@link #exchangeMessage}. */
+    /** Starts a call for {@link #exchangeMessage} or {@link #streamRequests}. */
     static <Q, R> BlockingCall<Q, R> open(
             NodeConnection connection, MethodDescriptor<Q, R> method, Metadata headers, Duration responseTimeout) {
         return open(connection, method, headers, 0, responseTimeout);
@@ -97,6 +103,50 @@ final class BlockingCall<Q, R> implements AutoCloseable {
         }
     }
 
+    /**
+     * Takes each of {@code requests} when the server is ready for it, and waits for the end of the call. After an exception of
+     * {@code requests} the call is still open, and {@link #close} cancels it.
+     */
+    void streamRequests(Iterator<Q> requests) {
+        long startNanos = System.nanoTime();
+        long requestBytes = 0;
+        boolean isSuccessful = false;
+        try {
+            while (requests.hasNext() && awaitReadiness()) {
+                Q request = requests.next();
+                int sizeBytes = ((MessageLite) request).getSerializedSize();
+                connection.getActivity().recordRequestStart(sizeBytes);
+                requestBytes += sizeBytes;
+                sendRequest(request);
+            }
+            // The end of an incomplete stream would commit a part of it.
+            if (!requests.hasNext()) {
+                endRequests();
+            }
+            readLastResponse();
+            isSuccessful = true;
+        } finally {
+            connection.getActivity().recordRequestEnd(requestBytes, System.nanoTime() - startNanos, isSuccessful);
+        }
+    }
+
+    /** Returns false if the call has a response or has ended. */
+    private boolean awaitReadiness() {
+        isWaitingToSend = true;
+        try {
+            while (!call.isReady()) {
+                Event<R> event = awaitEvent();
+                if (!event.isReadiness()) {
+                    events.addFirst(event);
+                    return false;
+                }
+            }
+            return true;
+        } finally {
+            isWaitingToSend = false;
+        }
+    }
+
     /** Returns whether a response or the end of the call has arrived and has not been read. */
     boolean hasUnreadEvent() {
         return !events.isEmpty();
@@ -106,6 +156,9 @@ final class BlockingCall<Q, R> implements AutoCloseable {
     @Nullable
     R readResponse() {
         Event<R> event = finalEvent == null ? awaitEvent() : finalEvent;
+        while (event.isReadiness()) {
+            event = awaitEvent();
+        }
         if (event.response() == null) {
             finalEvent = event;
             if (event.error() != null) {
@@ -171,6 +224,13 @@ final class BlockingCall<Q, R> implements AutoCloseable {
 
         QueueingListener(long requestBytes) {
             this.requestBytes = requestBytes;
+        }
+
+        @Override
+        public void onReady() {
+            if (isWaitingToSend) {
+                events.add(new Event<>(true, null, null));
+            }
         }
 
         @Override

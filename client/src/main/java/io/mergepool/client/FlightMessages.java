@@ -78,6 +78,10 @@ final class FlightMessages {
         return Schema.deserializeMessage(ByteBuffer.wrap(message));
     }
 
+    static Map<String, String> createIdOptions(String producerId, long batchNumber) {
+        return Map.of(PRODUCER_ID_KEY, producerId, BATCH_NUMBER_KEY, Long.toString(batchNumber));
+    }
+
     /** Returns the first message of an ingest, with its command and schema. */
     static Flight.FlightData createIngestCommand(String tableName, Schema schema, Map<String, String> options) {
         CommandStatementIngest command = CommandStatementIngest.newBuilder()

@@ -1,5 +1,6 @@
 package io.mergepool.client;
 
+import com.google.common.collect.Iterables;
 import com.google.common.base.CharMatcher;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -266,6 +267,26 @@ public final class MergepoolClient implements AutoCloseable {
                         .setProducerId(producerId)
                         .setBatchNumber(batchNumber)
                         .build());
+    }
+
+    /**
+     * Ingests any number of rows as one commit, in bounded memory. The request id is as for {@link #ingest}.
+     *
+     * @param batches is iterated once for each attempt. A batch is copied before the next one is taken
+     */
+    public void ingestBatches(
+            String tableName, Schema schema, Iterable<VectorSchemaRoot> batches, String producerId, long batchNumber) {
+        Flight.FlightData schemaMessage = FlightMessages.createIngestCommand(
+                tableName, schema, FlightMessages.createIdOptions(producerId, batchNumber));
+        Iterable<Flight.FlightData> messages = Iterables.concat(
+                List.of(schemaMessage), Iterables.transform(batches, FlightMessages::createBatchMessage));
+        retries.runRequest(() -> true, connection -> {
+            try (BlockingCall<Flight.FlightData, Flight.PutResult> call = BlockingCall.open(
+                    connection, FlightServiceGrpc.getDoPutMethod(), createAttemptHeaders(), responseTimeout)) {
+                call.streamRequests(messages.iterator());
+            }
+            return true;
+        });
     }
 
     private int sendRows(String tableName, VectorSchemaRoot rows, RequestId requestId) {

@@ -1,5 +1,6 @@
 package io.mergepool.cli.load;
 
+import com.google.common.hash.HashCode;
 import com.google.common.base.Throwables;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
@@ -57,6 +58,18 @@ public final class FileStager {
 
     /** Throws INVALID_ARGUMENT with the position and cause of the first defect. "-" is standard input. */
     public StagedRows stageFile(Path file, BufferAllocator allocator) throws IOException {
+        StagedRows rows = new StagedRows(schema, allocator, options.temporaryDirectory);
+        try {
+            appendFile(file, rows, allocator);
+            return rows;
+        } catch (IOException | RuntimeException error) {
+            rows.close();
+            throw error;
+        }
+    }
+
+    /** Like {@link #stageFile}, after the {@code rows} of other files, which have not been read yet. An instance stages one file. */
+    public void appendFile(Path file, StagedRows rows, BufferAllocator allocator) throws IOException {
         if (options.headerLineNumber != null && (options.headerLineNumber < 1 || options.hasNoHeader)) {
             throw createError(
                     "--header-line is %d; expected at least 1, and no --no-header".formatted(options.headerLineNumber));
@@ -66,9 +79,10 @@ public final class FileStager {
             throw createError(file + " is not a readable file");
         }
         if (isStandardInput || !Files.isRegularFile(file)) {
-            return stageStream(isStandardInput ? System.in : Files.newInputStream(file), file, allocator);
+            stageStream(isStandardInput ? System.in : Files.newInputStream(file), file, rows, allocator);
+        } else {
+            stageRegularFile(file, file, rows, allocator);
         }
-        return stageRegularFile(file, file, allocator);
     }
 
     /** Returns remarks for the user about parts of the file or table that the load leaves out. */
@@ -77,20 +91,20 @@ public final class FileStager {
     }
 
     /** Copies a pipe to a file, because format detection and a refuted assumption read the input again. */
-    private StagedRows stageStream(InputStream stream, Path name, BufferAllocator allocator) throws IOException {
+    private void stageStream(InputStream stream, Path name, StagedRows rows, BufferAllocator allocator) throws IOException {
         Path copy = Files.createTempFile(options.temporaryDirectory, "mergepool-load-", ".input");
         try (stream;
                 OutputStream output = Files.newOutputStream(copy, StandardOpenOption.WRITE)) {
             stream.transferTo(output);
-            return stageRegularFile(copy, name, allocator);
+            stageRegularFile(copy, name, rows, allocator);
         } finally {
             Files.delete(copy);
         }
     }
 
-    private StagedRows stageRegularFile(Path file, Path name, BufferAllocator allocator) throws IOException {
-        StagedRows rows = new StagedRows(
-                schema, MoreFiles.asByteSource(file).hash(Hashing.sha256()), allocator, options.temporaryDirectory);
+    private void stageRegularFile(Path file, Path name, StagedRows rows, BufferAllocator allocator) throws IOException {
+        HashCode fileHash = MoreFiles.asByteSource(file).hash(Hashing.sha256());
+        long earlierRowCount = rows.getRowCount();
         try {
             while (!tryReadRows(file, rows, allocator)) {
                 rows.discardRows();
@@ -98,15 +112,13 @@ public final class FileStager {
             }
             conventions.checkResolved();
         } catch (InvalidInputException | IOException | UncheckedIOException error) {
-            rows.close();
             throw createError(name + ": " + error.getMessage());
         }
-        rows.setAbsentColumnNames(matcher.listUnmatchedColumns());
-        if (rows.getRowCount() > 0 && !matcher.listUnmatchedColumns().isEmpty()) {
+        rows.finishFile(fileHash, matcher.listUnmatchedColumns());
+        if (rows.getRowCount() > earlierRowCount && !matcher.listUnmatchedColumns().isEmpty()) {
             notes.add("These columns are not in the file and become NULL: "
                     + String.join(", ", matcher.listUnmatchedColumns()) + ".");
         }
-        return rows;
     }
 
     /** Like {@link #readRows}, but reports a defect only if no later value refutes an assumption that may have caused it. */
@@ -221,7 +233,7 @@ public final class FileStager {
         }
     }
 
-    private static MergepoolException createError(String problem) {
+    static MergepoolException createError(String problem) {
         return new MergepoolException(ErrorCode.INVALID_ARGUMENT, problem + ". No rows were loaded.");
     }
 }

@@ -1,5 +1,8 @@
 package io.mergepool.cli.load;
 
+import java.util.ArrayList;
+import java.util.HashSet;
+import com.google.common.primitives.Bytes;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -32,7 +35,7 @@ import org.apache.arrow.vector.util.VectorSchemaRootAppender;
 
 /**
  * Checked rows in a temporary file. Small chunks are all written first, and then read in order as large batches. The
- * content hash, and the batches for a given row limit, depend only on the input file's columns.
+ * content hash, and the batches for a given row limit, depend only on the input files' columns.
  */
 public final class StagedRows implements AutoCloseable {
     private static final int MAX_BATCH_ROW_COUNT = 100_000;
@@ -56,24 +59,28 @@ public final class StagedRows implements AutoCloseable {
     }
 
     private final FileChannel file;
-    private final HashCode fileHash;
+    private final List<HashCode> fileHashes = new ArrayList<>();
     private final BufferAllocator allocator;
     private final VectorSchemaRoot batch;
-    private Set<String> absentColumnNames = Set.of();
+    private final Set<String> absentColumnNames = new HashSet<>();
     private long rowCount;
     private long readPosition;
 
-    StagedRows(Schema schema, HashCode fileHash, BufferAllocator allocator, Path temporaryDirectory)
+    // Of the finished input files.
+    private long finishedRowCount;
+    private long finishedBytes;
+
+    StagedRows(Schema schema, BufferAllocator allocator, Path temporaryDirectory)
             throws IOException {
         this.file = FileChannel.open(
                 Files.createTempFile(temporaryDirectory, "mergepool-load-", ".arrow"),
                 StandardOpenOption.READ,
                 StandardOpenOption.WRITE,
                 StandardOpenOption.DELETE_ON_CLOSE);
-        this.fileHash = fileHash;
         this.allocator = allocator;
         this.batch = VectorSchemaRoot.create(schema, allocator);
         batch.allocateNew();
+        schema.getFields().forEach(field -> absentColumnNames.add(field.getName()));
     }
 
     /** Returns the vectors that {@link #loadNextBatch} fills. */
@@ -90,9 +97,11 @@ public final class StagedRows implements AutoCloseable {
         return rowCount;
     }
 
-    /** Returns a hash of the input file's bytes. */
+    /** Returns a hash of the input files' bytes. */
     public HashCode getFileHash() {
-        return fileHash;
+        return fileHashes.size() == 1
+                ? fileHashes.getFirst()
+                : Hashing.sha256().hashBytes(Bytes.concat(fileHashes.stream().map(HashCode::asBytes).toArray(byte[][]::new)));
     }
 
     void writeChunk(EncodedChunk chunk) throws IOException {
@@ -106,14 +115,18 @@ public final class StagedRows implements AutoCloseable {
         rowCount += chunk.rowCount();
     }
 
+    /** Discards the rows of the current input file. */
     void discardRows() throws IOException {
-        file.truncate(0);
-        rowCount = 0;
+        file.truncate(finishedBytes);
+        rowCount = finishedRowCount;
     }
 
-    /** @param columnNames the table's columns that the input file lacks */
-    void setAbsentColumnNames(List<String> columnNames) {
-        absentColumnNames = Set.copyOf(columnNames);
+    /** @param unmatchedColumnNames the table's columns that the input file lacks */
+    void finishFile(HashCode fileHash, List<String> unmatchedColumnNames) throws IOException {
+        fileHashes.add(fileHash);
+        absentColumnNames.retainAll(unmatchedColumnNames);
+        finishedRowCount = rowCount;
+        finishedBytes = file.size();
     }
 
     /** Returns a hash of the names of the input file's columns and of their values, in row order. */
@@ -151,10 +164,15 @@ public final class StagedRows implements AutoCloseable {
         return Math.min(MAX_BATCH_ROW_COUNT, Math.ceilDiv(MAX_REQUEST_VALUE_COUNT, rowValueCount));
     }
 
+    /** Makes {@link #loadNextBatch} start at the first row. */
+    public void resetPosition() {
+        readPosition = 0;
+    }
+
     /** Call it before the first {@link #loadNextBatch}. */
     public boolean fitsInOneBatch(long rowLimit) throws IOException {
         boolean hasAllRows = !loadNextBatch(rowLimit) || batch.getRowCount() == rowCount;
-        readPosition = 0;
+        resetPosition();
         return hasAllRows;
     }
 
