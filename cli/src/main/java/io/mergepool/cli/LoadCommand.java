@@ -1,10 +1,7 @@
 package io.mergepool.cli;
 
-import java.util.List;
-import java.util.stream.IntStream;
-import org.apache.arrow.vector.types.pojo.Schema;
-import io.mergepool.cli.load.InputFiles;
 import io.mergepool.cli.load.FileStager;
+import io.mergepool.cli.load.InputFiles;
 import io.mergepool.cli.load.InputOptions;
 import io.mergepool.cli.load.StagedRows;
 import io.mergepool.client.MergepoolClient;
@@ -13,7 +10,10 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.common.ValueLimits;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.apache.arrow.vector.types.pojo.Schema;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -45,7 +45,8 @@ final class LoadCommand implements Callable<Integer> {
     @Parameters(
             paramLabel = "FILE",
             arity = "1..*",
-            description = "A file, a directory of files, or - for standard input. A text file may be compressed with gzip.")
+            description =
+                    "A file, a directory of files, or - for standard input. A text file may be compressed with gzip.")
     private List<Path> paths;
 
     @Option(
@@ -84,7 +85,12 @@ final class LoadCommand implements Callable<Integer> {
                 MergepoolClient client = connection.connectAsTenant(tenantName).withRetryListener(retries)) {
             try (StagedRows rows = stageFiles(client, bar)) {
                 rowCount = rows.getRowCount();
-                sendRows(new LoadSender(client, retries, tableName, rows, sentRowCount -> showSentRows(bar, sentRowCount, rows.getRowCount())));
+                sendRows(new LoadSender(
+                        client,
+                        retries,
+                        tableName,
+                        rows,
+                        sentRowCount -> showSentRows(bar, sentRowCount, rows.getRowCount())));
             }
         } finally {
             Runtime.getRuntime().removeShutdownHook(interruptReporter);
@@ -106,14 +112,19 @@ final class LoadCommand implements Callable<Integer> {
                         input,
                         schema,
                         keyColumnNames,
-                        fraction -> bar.showProgress((index + fraction) / files.size(), "checking " + files.get(index).getFileName())))
+                        fraction -> bar.showProgress(
+                                (index + fraction) / files.size(),
+                                "checking " + files.get(index).getFileName())))
                 .toList();
         StagedRows rows = stagers.getFirst().stageFile(files.getFirst(), client.getAllocator());
         try {
             for (int index = 1; index < files.size(); index++) {
                 stagers.get(index).appendFile(files.get(index), rows, client.getAllocator());
             }
-            stagers.stream().flatMap(stager -> stager.listNotes().stream()).distinct().forEach(bar::printMessage);
+            stagers.stream()
+                    .flatMap(stager -> stager.listNotes().stream())
+                    .distinct()
+                    .forEach(bar::printMessage);
             return rows;
         } catch (IOException | RuntimeException error) {
             rows.close();

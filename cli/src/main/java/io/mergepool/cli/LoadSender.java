@@ -1,8 +1,5 @@
 package io.mergepool.cli;
 
-import java.util.Iterator;
-import java.io.UncheckedIOException;
-import java.util.function.LongConsumer;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
@@ -11,9 +8,12 @@ import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Iterator;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.function.LongConsumer;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +68,11 @@ final class LoadSender {
 
     private void sendIngest(String producerId) {
         retries.runRequest(() -> client.ingestBatches(
-                tableName, rows.getInputColumns().getSchema(), () -> readBatches(rows.computeBatchRowLimit()), producerId, 1));
+                tableName,
+                rows.getInputColumns().getSchema(),
+                () -> readBatches(rows.computeBatchRowLimit()),
+                producerId,
+                1));
     }
 
     /**
@@ -90,11 +94,13 @@ final class LoadSender {
                 retries.runRequest(
                         () -> client.ingest(tableName, batch, hasDerivedId ? derivedId : producerId, batchNumber));
             } catch (MergepoolException error) {
-                throw batchNumber == 1 ? error : new MergepoolException(
-                        ErrorCode.UNAVAILABLE,
-                        "Batch %d of the load that release 0.3.0 began has failed, and the earlier ones are loaded: %s"
-                                .formatted(batchNumber, error.getMessage()),
-                        error);
+                throw batchNumber == 1
+                        ? error
+                        : new MergepoolException(
+                                ErrorCode.UNAVAILABLE,
+                                "Batch %d of the load that release 0.3.0 began has failed, and the earlier ones are loaded: %s"
+                                        .formatted(batchNumber, error.getMessage()),
+                                error);
             }
         }
         return true;

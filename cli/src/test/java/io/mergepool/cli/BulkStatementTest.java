@@ -1,19 +1,19 @@
 package io.mergepool.cli;
 
-import java.util.concurrent.Callable;
-import io.mergepool.protocol.Manifest;
-import io.mergepool.store.StoredMessages;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.mergepool.cluster.LocalCluster;
 import io.mergepool.cluster.Signal;
+import io.mergepool.protocol.Manifest;
 import io.mergepool.store.ObjectStore.ObjectSummary;
 import io.mergepool.store.S3ObjectStore;
+import io.mergepool.store.StoredMessages;
 import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,5 @@
 package io.mergepool.client;
 
-import java.util.Iterator;
 import com.google.protobuf.MessageLite;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
@@ -10,6 +9,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.LinkedBlockingDeque;
@@ -21,7 +21,10 @@ final class BlockingCall<Q, R> implements AutoCloseable {
     private static final int PREFETCH_COUNT = 4;
 
     /** The server's readiness for a request, a response, the error that ended the call, or none of these for its successful end. */
-    private record Event<R>(boolean isReadiness, @Nullable R response, @Nullable MergepoolException error) {
+    private record Event<R>(
+            boolean isReadiness,
+            @Nullable R response,
+            @Nullable MergepoolException error) {
         Event(@Nullable R response, @Nullable MergepoolException error) {
             this(false, response, error);
         }

@@ -1,7 +1,7 @@
 package io.mergepool.client;
 
-import com.google.common.collect.Iterables;
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Iterables;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.mergepool.common.BearerTokens;

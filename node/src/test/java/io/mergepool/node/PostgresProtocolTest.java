@@ -149,6 +149,22 @@ final class PostgresProtocolTest {
     }
 
     @Test
+    void showsNoTableOfAnotherTenant() throws Exception {
+        String query =
+                "SELECT relname FROM pg_class WHERE relkind = ? UNION SELECT table_name FROM information_schema.columns ORDER BY 1";
+        try (Connection other = openConnection(port, group.createTenant("other"))) {
+            runSql(other, "CREATE TABLE secret (k INT PRIMARY KEY)");
+            for (Map.Entry<Connection, String> entry :
+                    Map.of(client, "t;u", other, "secret").entrySet()) {
+                try (PreparedStatement statement = entry.getKey().prepareStatement(query)) {
+                    statement.setString(1, "r");
+                    assertThat(formatRows(statement.executeQuery())).isEqualTo(entry.getValue());
+                }
+            }
+        }
+    }
+
+    @Test
     void reportsSqlStates() {
         Map.of(
                         "SELEC 1",

@@ -1,7 +1,7 @@
 package io.mergepool.cli.load;
 
-import com.google.common.hash.HashCode;
 import com.google.common.base.Throwables;
+import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -91,7 +91,8 @@ public final class FileStager {
     }
 
     /** Copies a pipe to a file, because format detection and a refuted assumption read the input again. */
-    private void stageStream(InputStream stream, Path name, StagedRows rows, BufferAllocator allocator) throws IOException {
+    private void stageStream(InputStream stream, Path name, StagedRows rows, BufferAllocator allocator)
+            throws IOException {
         Path copy = Files.createTempFile(options.temporaryDirectory, "mergepool-load-", ".input");
         try (stream;
                 OutputStream output = Files.newOutputStream(copy, StandardOpenOption.WRITE)) {
@@ -115,7 +116,8 @@ public final class FileStager {
             throw createError(name + ": " + error.getMessage());
         }
         rows.finishFile(fileHash, matcher.listUnmatchedColumns());
-        if (rows.getRowCount() > earlierRowCount && !matcher.listUnmatchedColumns().isEmpty()) {
+        if (rows.getRowCount() > earlierRowCount
+                && !matcher.listUnmatchedColumns().isEmpty()) {
             notes.add("These columns are not in the file and become NULL: "
                     + String.join(", ", matcher.listUnmatchedColumns()) + ".");
         }

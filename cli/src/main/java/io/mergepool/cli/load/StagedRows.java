@@ -1,11 +1,9 @@
 package io.mergepool.cli.load;
 
-import java.util.ArrayList;
-import java.util.HashSet;
-import com.google.common.primitives.Bytes;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import io.mergepool.common.Identifiers;
 import io.mergepool.common.SchemaMetadataKeys;
 import java.io.ByteArrayOutputStream;
@@ -16,7 +14,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.apache.arrow.memory.ArrowBuf;
@@ -70,8 +70,7 @@ public final class StagedRows implements AutoCloseable {
     private long finishedRowCount;
     private long finishedBytes;
 
-    StagedRows(Schema schema, BufferAllocator allocator, Path temporaryDirectory)
-            throws IOException {
+    StagedRows(Schema schema, BufferAllocator allocator, Path temporaryDirectory) throws IOException {
         this.file = FileChannel.open(
                 Files.createTempFile(temporaryDirectory, "mergepool-load-", ".arrow"),
                 StandardOpenOption.READ,
@@ -101,7 +100,9 @@ public final class StagedRows implements AutoCloseable {
     public HashCode getFileHash() {
         return fileHashes.size() == 1
                 ? fileHashes.getFirst()
-                : Hashing.sha256().hashBytes(Bytes.concat(fileHashes.stream().map(HashCode::asBytes).toArray(byte[][]::new)));
+                : Hashing.sha256()
+                        .hashBytes(Bytes.concat(
+                                fileHashes.stream().map(HashCode::asBytes).toArray(byte[][]::new)));
     }
 
     void writeChunk(EncodedChunk chunk) throws IOException {

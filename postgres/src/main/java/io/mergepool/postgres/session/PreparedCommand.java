@@ -1,7 +1,7 @@
 package io.mergepool.postgres.session;
 
-import io.mergepool.postgres.wire.PostgresType;
 import io.mergepool.postgres.wire.ResultField;
+import io.mergepool.sql.bind.PostgresType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

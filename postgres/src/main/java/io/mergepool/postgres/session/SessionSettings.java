@@ -11,6 +11,7 @@ import io.mergepool.postgres.wire.SqlState;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.value.Casts;
 import io.mergepool.query.value.SqlErrors;
+import io.mergepool.sql.bind.PostgresType;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -39,7 +40,7 @@ final class SessionSettings {
 
     private static final Map<String, Setting> SETTINGS_BY_NAME = Maps.uniqueIndex(
             List.of(
-                    createConstant("server_version", "14.0", true, ""),
+                    createConstant("server_version", PostgresType.SERVER_VERSION, true, ""),
                     createConstant("server_version_num", "140000", false, ""),
                     createConstant("server_encoding", "UTF8", true, ""),
                     createConstant("client_encoding", "UTF8", true, "'?(utf-?8|unicode|sql_ascii)'?"),

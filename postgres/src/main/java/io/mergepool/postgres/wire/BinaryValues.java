@@ -7,6 +7,7 @@ import io.mergepool.format.ColumnType;
 import io.mergepool.format.vector.Values;
 import io.mergepool.query.value.Casts;
 import io.mergepool.query.value.SqlValues;
+import io.mergepool.sql.bind.PostgresType;
 import io.netty.buffer.ByteBuf;
 import java.math.BigDecimal;
 import java.math.BigInteger;

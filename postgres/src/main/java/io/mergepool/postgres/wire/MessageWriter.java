@@ -2,6 +2,7 @@ package io.mergepool.postgres.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.mergepool.sql.bind.PostgresType;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;

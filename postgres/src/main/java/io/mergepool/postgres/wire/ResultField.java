@@ -2,6 +2,7 @@ package io.mergepool.postgres.wire;
 
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
+import io.mergepool.sql.bind.PostgresType;
 
 /**
  * A column of a RowDescription.

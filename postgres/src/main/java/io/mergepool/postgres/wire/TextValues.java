@@ -6,6 +6,7 @@ import com.google.common.base.Utf8;
 import io.mergepool.format.ColumnType;
 import io.mergepool.query.value.Casts;
 import io.mergepool.query.value.SqlValues;
+import io.mergepool.sql.bind.PostgresType;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Locale;

@@ -53,10 +53,9 @@ final class FromBinder {
     private Source bindSource(TableSyntax syntax, List<Field> lateralFields) {
         return switch (syntax) {
             case TableSyntax.Named named -> {
-                String name = TableNames.getTableName(named.nameParts());
+                String name = named.nameParts().getLast();
                 BoundTable namedQuery = named.nameParts().size() == 1 ? namedQueries.bindUse(name, context) : null;
-                BoundTable table =
-                        namedQuery != null ? namedQuery : BoundTable.createScan(context.requireTable(name), context);
+                BoundTable table = namedQuery != null ? namedQuery : bindTable(named.nameParts());
                 yield addTable(
                         table.renameColumns(named.columnNames()), Objects.requireNonNullElse(named.alias(), name));
             }
@@ -68,6 +67,13 @@ final class FromBinder {
             }
             case TableSyntax.Joined joined -> context.bindNested(() -> bindJoin(joined, lateralFields));
         };
+    }
+
+    private BoundTable bindTable(List<String> nameParts) {
+        return SystemTable.findTable(nameParts, context.catalog)
+                .map(table -> table.bindRows(context))
+                .orElseGet(
+                        () -> BoundTable.createScan(context.requireTable(TableNames.getTableName(nameParts)), context));
     }
 
     private Source addTable(BoundTable table, @Nullable String name) {

@@ -17,9 +17,11 @@ import io.mergepool.query.expression.TimeField;
 import io.mergepool.query.value.Casts;
 import io.mergepool.query.value.SqlErrors;
 import io.mergepool.sql.parse.ExpressionSyntax;
+import io.mergepool.sql.parse.TableNames;
 import io.mergepool.sql.relation.Calls;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Binds one call of a scalar function by its name. Only what is listed here can run. */
@@ -138,11 +140,52 @@ final class FunctionBinder {
                                 coercions.requireNumber(getOperands(1).getFirst(), name)));
             case "date_diff", "datediff" -> bindDifference(ScalarFunction.DATE_DIFF);
             case "timestampdiff" -> bindDifference(ScalarFunction.TIMESTAMP_DIFF);
+            case "version" ->
+                bindConstant(Calls.createText("PostgreSQL " + PostgresType.SERVER_VERSION + " (Mergepool)"));
+            case "current_schema" -> bindConstant(Calls.createText(TableNames.SCHEMA_NAME));
+            case "current_database" -> bindConstant(Calls.createText(TableNames.CATALOG_NAME));
+            // Every row of pg_class is in the one schema of the search path.
+            case "pg_table_is_visible" ->
+                Calls.createPredicate(
+                        ScalarFunction.NOT,
+                        Calls.createPredicate(
+                                ScalarFunction.IS_NULL,
+                                coercions.coerceTo(getOperands(1).getFirst(), BIGINT, name)));
+            case "to_regtype" -> bindTypeOid();
+            case "regtype" -> bindTypeName();
             default ->
                 throw WindowBinder.findKind(name) != null
                         ? createInvalidArgument(name + " needs an OVER clause")
                         : createUnsupported("The function " + SqlErrors.quoteValue(name));
         };
+    }
+
+    private Expression bindTypeOid() {
+        String typeName = (String) context.findConstant(getOperands(1).getFirst(), VARCHAR, "The argument of " + name);
+        return new Constant(
+                Arrays.stream(PostgresType.values())
+                        .filter(type -> type.name().equalsIgnoreCase(typeName)
+                                || type.getSqlName().equalsIgnoreCase(typeName))
+                        .map(type -> (long) type.getOid())
+                        .findFirst()
+                        .orElse(null),
+                BIGINT);
+    }
+
+    /** Like PostgreSQL, it gives the digits of an OID that no type has. */
+    private Expression bindTypeName() {
+        Operand oid = Operand.of(coercions.coerceTo(getOperands(1).getFirst(), BIGINT, name));
+        List<Expression> branches = new ArrayList<>();
+        for (PostgresType type : PostgresType.values()) {
+            branches.add(new ComparisonBinder(context)
+                    .bindComparison(
+                            ScalarFunction.EQUAL,
+                            context.countCopy(oid),
+                            Operand.of(Calls.createBigint(type.getOid()))));
+            branches.add(Calls.createText(type.getSqlName()));
+        }
+        branches.add(coercions.castTo(oid, VARCHAR));
+        return Calls.createCall(ScalarFunction.CASE, VARCHAR, branches);
     }
 
     private List<Operand> getOperands(int expectedCount) {

@@ -57,7 +57,8 @@ public final class QueryTemplate {
         if (!(ordered.query() instanceof QuerySyntax.Select select)
                 || !(select.from() instanceof TableSyntax.Named from)
                 || !from.columnNames().isEmpty()
-                || select.where() == null) {
+                || select.where() == null
+                || SystemTable.findTable(from.nameParts(), catalog).isPresent()) {
             return Optional.empty();
         }
         BindContext context = new BindContext(statement, catalog, Instant.EPOCH, true);

@@ -194,6 +194,9 @@ final class Scope {
     }
 
     private static List<String> checkQualifier(List<String> qualifier) {
+        if (TableNames.isSystemName(qualifier)) {
+            return List.of(qualifier.getLast());
+        }
         return qualifier.size() > 1 ? List.of(TableNames.getTableName(qualifier)) : qualifier;
     }
 

@@ -168,10 +168,24 @@ final class ExpressionParser {
             return createOperation(comparison, left, parseAbove(Precedence.COMPARISON));
         }
         boolean isAll = tokens.readToken().matches("ALL");
+        ScalarFunction anyComparison = isAll ? comparison.negateComparison() : comparison;
         return negateIf(
                 isAll,
-                new ExpressionSyntax.AnyComparison(
-                        left, isAll ? comparison.negateComparison() : comparison, parseSubquery()));
+                tokens.isAt("(", "ARRAY", "[")
+                        ? tokens.parseEnclosed(() -> parseArrayComparison(left, anyComparison))
+                        : new ExpressionSyntax.AnyComparison(left, anyComparison, parseSubquery()));
+    }
+
+    /** Parses {@code ARRAY[...]}, and returns whether {@code comparison} holds for any element. */
+    private ExpressionSyntax parseArrayComparison(ExpressionSyntax left, ScalarFunction comparison) {
+        tokens.expectText("ARRAY", "[");
+        List<ExpressionSyntax> elements = tokens.parseList(this::parseExpression);
+        tokens.expectText("]");
+        return new ExpressionSyntax.Operation(
+                ScalarFunction.OR,
+                elements.stream()
+                        .map(element -> createOperation(comparison, left, element))
+                        .toList());
     }
 
     private ExpressionSyntax parseMembership(ExpressionSyntax left) {
@@ -290,7 +304,9 @@ final class ExpressionParser {
         }
         List<String> parts = tokens.parseQualifiedName();
         if (tokens.acceptText("(")) {
-            return new CallParser(tokens).completeCall(String.join(".", parts).toLowerCase(Locale.ROOT));
+            boolean isQualified = parts.size() == 2 && parts.getFirst().equalsIgnoreCase(TableNames.PG_CATALOG_NAME);
+            return new CallParser(tokens)
+                    .completeCall((isQualified ? parts.getLast() : String.join(".", parts)).toLowerCase(Locale.ROOT));
         }
         if (token.matches("CURRENT_DATE") || token.matches("CURRENT_TIMESTAMP") || token.matches("LOCALTIMESTAMP")) {
             return createCall(String.join(".", parts).toLowerCase(Locale.ROOT));
@@ -351,6 +367,9 @@ final class ExpressionParser {
     ExpressionSyntax parseCastType(ExpressionSyntax operand) {
         if (tokens.acceptText("INTERVAL")) {
             return new ExpressionSyntax.Interval(operand, null);
+        }
+        if (tokens.acceptText("REGTYPE")) {
+            return createCall("regtype", operand);
         }
         Integer fractionDigits = tokens.isAt("TIMESTAMP", "(") || tokens.isAt("TIMESTAMPTZ", "(")
                 ? Ints.tryParse(tokens.peekToken(2).text())

@@ -1,4 +1,4 @@
-package io.mergepool.postgres.wire;
+package io.mergepool.sql.bind;
 
 import static io.mergepool.query.value.SqlErrors.createUnsupported;
 
@@ -27,6 +27,9 @@ public enum PostgresType {
     TIMESTAMPTZ(1184, 8, "timestamp with time zone"),
     NUMERIC(1700, -1, "numeric"),
     UUID(2950, 16, "uuid");
+
+    /** The release of PostgreSQL that clients are told. */
+    public static final String SERVER_VERSION = "14.0";
 
     private static final Map<Integer, PostgresType> TYPES_BY_OID =
             Maps.uniqueIndex(List.of(values()), PostgresType::getOid);
