@@ -18,7 +18,8 @@ record IngestRequest(String tableName, Schema schema, Flight.FlightData batch, R
 
     /** Returns the messages of a DoPut call for this request alone. */
     List<Flight.FlightData> createCallMessages() {
-        Map<String, String> options = FlightMessages.createIdOptions(requestId.getProducerId(), requestId.getBatchNumber());
+        Map<String, String> options =
+                FlightMessages.createIdOptions(requestId.getProducerId(), requestId.getBatchNumber());
         return List.of(FlightMessages.createIngestCommand(tableName, schema, options), batch);
     }
 

@@ -225,7 +225,8 @@ public final class BulkCommit implements AutoCloseable {
         return StoredManifest.readManifest(context.store, shard).thenCompose(stored -> {
             Manifest manifest = stored.filter(value -> !value.getIsDropped())
                     .orElseThrow(() -> new MergepoolException(
-                            ErrorCode.NOT_FOUND, "The table does not exist any more: shard=%s".formatted(BucketLayout.formatShard(shard))));
+                            ErrorCode.NOT_FOUND,
+                            "The table does not exist any more: shard=%s".formatted(BucketLayout.formatShard(shard))));
             if (manifest.getLog().getNextSlot() > beginSlot) {
                 checkReservation(manifest, beginSlot);
                 if (manifest.getBulk().getIsSorted()) {
