@@ -22,7 +22,9 @@ import java.util.stream.IntStream;
 import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
+import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.ParquetFileReader;
@@ -137,10 +139,7 @@ class ForeignReaderTest {
     void footerHasVersionOneAndCountsNans() throws IOException {
         long totalNanCount = 0;
         for (RandomBaseFile file : FILES) {
-            byte[] data = file.file().data();
-            int footerLength = Bytes.getInt(data, data.length - 8);
-            FileMetaData footer =
-                    Util.readFileMetaData(new ByteArrayInputStream(data, data.length - 8 - footerLength, footerLength));
+            FileMetaData footer = readFooter(file);
             int columnIndex = file.types().indexOf(ColumnType.DOUBLE);
             LongVector column = (LongVector) file.columns().get(columnIndex);
             long nanCount = IntStream.range(0, file.rows().rowCount())
@@ -154,6 +153,30 @@ class ForeignReaderTest {
             totalNanCount += nanCount;
         }
         assertThat(totalNanCount).isPositive();
+    }
+
+    @Test
+    void columnsHaveFieldIdsAndBooleansArePlain() throws IOException {
+        for (RandomBaseFile file : FILES) {
+            FileMetaData footer = readFooter(file);
+            int columnCount = file.table().schema.columns().size();
+            List<Integer> expectedIds = IntStream.concat(
+                            IntStream.rangeClosed(1, columnCount), IntStream.of(2_000_000_001, 2_000_000_002))
+                    .boxed()
+                    .toList();
+            int booleanIndex = file.types().indexOf(ColumnType.BOOLEAN);
+
+            assertThat(footer.schema.stream().skip(1).map(SchemaElement::getField_id)).isEqualTo(expectedIds);
+            assertThat(booleanIndex).isLessThan(columnCount);
+            assertThat(footer.row_groups.getFirst().columns.get(booleanIndex).meta_data.encodings)
+                    .contains(Encoding.PLAIN);
+        }
+    }
+
+    private static FileMetaData readFooter(RandomBaseFile file) throws IOException {
+        byte[] data = file.file().data();
+        int footerLength = Bytes.getInt(data, data.length - 8);
+        return Util.readFileMetaData(new ByteArrayInputStream(data, data.length - 8 - footerLength, footerLength));
     }
 
     private static List<Group> readRows(ParquetFileReader reader) throws IOException {

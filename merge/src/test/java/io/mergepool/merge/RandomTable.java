@@ -101,7 +101,7 @@ final class RandomTable {
     }
 
     private Function<Integer, Object> addNulls(Function<Integer, Object> generator) {
-        double nullFraction = selectValue(0.0, 0.01, 0.5, 0.9995, 1.0);
+        double nullFraction = selectValue(0.0, 0.01, 0.5, 0.98, 0.9995, 1.0);
         return rowNumber -> random.nextDouble() < nullFraction ? null : generator.apply(rowNumber);
     }
 

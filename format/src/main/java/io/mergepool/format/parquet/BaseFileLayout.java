@@ -25,6 +25,9 @@ import org.apache.parquet.format.Type;
  * of tombstones.
  */
 public record BaseFileLayout(List<Column> columns, List<Integer> keyColumnIndexes, int sequenceColumnIndex) {
+    /** Above the id of any table column, and below those from 2,147,483,448 on, which Iceberg reserves. */
+    private static final int SEQUENCE_FIELD_ID = 2_000_000_001;
+
     public static BaseFileLayout create(TableSchema schema) {
         List<Column> columns = new ArrayList<>();
         for (Column column : schema.columns()) {
@@ -100,6 +103,13 @@ public record BaseFileLayout(List<Column> columns, List<Integer> keyColumnIndexe
         };
     }
 
+    /** A table never reuses a column's index, so each column has one id in all files. */
+    private int getFieldId(int columnIndex) {
+        return columnIndex < sequenceColumnIndex
+                ? columnIndex + 1
+                : SEQUENCE_FIELD_ID + (columnIndex - sequenceColumnIndex);
+    }
+
     List<SchemaElement> toParquetSchema() {
         List<SchemaElement> elements = new ArrayList<>();
         elements.add(new SchemaElement("schema").setNum_children(columns.size()));
@@ -109,6 +119,7 @@ public record BaseFileLayout(List<Column> columns, List<Integer> keyColumnIndexe
                     .setType(getPhysicalType(type))
                     .setRepetition_type(
                             column.isNullable() ? FieldRepetitionType.OPTIONAL : FieldRepetitionType.REQUIRED);
+            element.setField_id(getFieldId(elements.size() - 1));
             switch (type.kind()) {
                 case VARCHAR ->
                     element.setConverted_type(ConvertedType.UTF8).setLogicalType(LogicalType.STRING(new StringType()));

@@ -36,7 +36,7 @@ abstract sealed class ColumnWriter permits LongColumnWriter, BytesColumnWriter {
 
     final ColumnType type;
     final PageScratch scratch;
-    private final Column column;
+    final Column column;
     private final @Nullable CompressionPolicy compression;
     /** The data pages of every chunk of the file. */
     private final PageBytes dataPages;
@@ -109,13 +109,19 @@ abstract sealed class ColumnWriter permits LongColumnWriter, BytesColumnWriter {
         ByteOutput levels = scratch.encodedLevels;
         levels.setSize(0);
         if (valueCount > 0 && valueCount < rowCount) {
-            levels.writeVarint(Math.ceilDiv(rowCount, Byte.SIZE) << 1 | 1);
-            selection.writePresentBits(pageIndex, levels);
+            selection.writeLevels(pageIndex, levels);
         } else if (column.isNullable()) {
             levels.writeVarint(rowCount << 1);
             levels.writeByte(valueCount == 0 ? 0 : 1);
         }
         return levels;
+    }
+
+    /** Appends {@code values} to the scratch, bit-packed and padded to a multiple of 8. Overwrites them. */
+    void packValues(long[] values, int count, int bitWidth) {
+        int paddedCount = Math.ceilDiv(count, Byte.SIZE) * Byte.SIZE;
+        Arrays.fill(values, count, paddedCount, 0);
+        BitPacking.packInPlace(values, paddedCount, 0, bitWidth, scratch.encodedValues);
     }
 
     /** Appends one run of Parquet's RLE and bit-packing hybrid to the scratch. Overwrites {@code values}. */
@@ -124,12 +130,10 @@ abstract sealed class ColumnWriter permits LongColumnWriter, BytesColumnWriter {
         if (isConstant) {
             output.writeVarint(count << 1);
             BitPacking.pack(values, 0, 1, 0, bitWidth, output);
-            return;
+        } else {
+            output.writeVarint(Math.ceilDiv(count, Byte.SIZE) << 1 | 1);
+            packValues(values, count, bitWidth);
         }
-        int groupCount = Math.ceilDiv(count, Byte.SIZE);
-        Arrays.fill(values, count, groupCount * Byte.SIZE, 0);
-        output.writeVarint(groupCount << 1 | 1);
-        BitPacking.packInPlace(values, groupCount * Byte.SIZE, 0, bitWidth, output);
     }
 
     /** Appends the scratch's codes as RLE_DICTIONARY. */

@@ -10,6 +10,10 @@ import java.util.Arrays;
 final class DeltaBinaryPacked {
     static final int BLOCK_SIZE = 256;
     private static final int SMALL_MINIBLOCK_SIZE = 64;
+    private static final int MIN_MINIBLOCK_SIZE = 32;
+
+    /** About the length of the header, with the first value, and of one block's own. */
+    private static final int HEADER_BYTES = 20;
 
     private ByteInput input = new ByteInput(new byte[0], 0, 0);
     private int miniblockCount;
@@ -26,7 +30,8 @@ final class DeltaBinaryPacked {
     static void encode(long[] values, int count, long[] deltas, ByteOutput output) {
         // Miniblocks cost a byte each, but the unused ones of the last block are not stored.
         int paddingCount = Math.floorMod(1 - count, BLOCK_SIZE);
-        int miniblockSize = paddingCount < SMALL_MINIBLOCK_SIZE ? BLOCK_SIZE : SMALL_MINIBLOCK_SIZE;
+        int smallSize = count <= MIN_MINIBLOCK_SIZE + 1 ? MIN_MINIBLOCK_SIZE : SMALL_MINIBLOCK_SIZE;
+        int miniblockSize = paddingCount < SMALL_MINIBLOCK_SIZE ? BLOCK_SIZE : smallSize;
         output.writeVarint(BLOCK_SIZE);
         output.writeVarint(BLOCK_SIZE / miniblockSize);
         output.writeVarint(count);
@@ -44,6 +49,11 @@ final class DeltaBinaryPacked {
             }
             BitPacking.packInPlace(deltas, storedCount, range[0], bitWidth, output);
         }
+    }
+
+    /** Returns about the length of the first miniblock and the headers, for values that span bitWidth bits. */
+    static int estimateMinLength(int bitWidth) {
+        return HEADER_BYTES + MIN_MINIBLOCK_SIZE * (bitWidth + 1) / Byte.SIZE;
     }
 
     /** Rounds up to whole miniblocks, whose size is a power of two. */

@@ -1,6 +1,7 @@
 package io.mergepool.format.parquet;
 
 import io.mergepool.format.Column;
+import io.mergepool.format.TableSchema;
 import io.mergepool.format.encoding.BitPacking;
 import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.encoding.Bytes;
@@ -46,19 +47,11 @@ final class LongColumnWriter extends ColumnWriter {
         isDictionaryEnabled &= bitWidth >= MIN_DICTIONARY_BIT_WIDTH || dictionary.getEntryCount() > 0;
         Encoding encoding;
         if (type.kind() == TypeKind.BOOLEAN) {
-            ByteOutput output = scratch.encodedValues;
-            output.writeInt(0);
-            long trueCount = 0;
-            for (int index = 0; index < count; index++) {
-                trueCount += values[index];
-            }
-            chunk.trueCount += trueCount;
-            writeRun(values, count, 1, min == max);
-            Bytes.setInt(output.getData(), 0, output.getSize() - Integer.BYTES);
-            encoding = Encoding.RLE;
+            encoding = encodeBooleans(count, min == max);
         } else if (encodeWithDictionary(count, MAX_SAMPLE_INTEGER_ENTRY_COUNT, min == max)) {
             encoding = Encoding.RLE_DICTIONARY;
-        } else if (bitWidth <= (BaseFileLayout.isInt32(type) ? 30 : 55)) {
+        } else if (bitWidth <= (BaseFileLayout.isInt32(type) ? 30 : 55)
+                && DeltaBinaryPacked.estimateMinLength(bitWidth) < count * getPlainWidth()) {
             DeltaBinaryPacked.encode(values, count, scratch.deltas, scratch.encodedValues);
             encoding = Encoding.DELTA_BINARY_PACKED;
         } else {
@@ -67,6 +60,25 @@ final class LongColumnWriter extends ColumnWriter {
         }
         return new EncodedValues(
                 encoding, 0, new ColumnStatistics(nullCount, Values.createScalar(min), Values.createScalar(max)), 0);
+    }
+
+    /** Iceberg's vectorized reader refuses RLE booleans. It does not read the tombstone flags, whose pages are often constant. */
+    private Encoding encodeBooleans(int count, boolean isConstant) {
+        long[] values = scratch.values;
+        if (!column.name().equals(TableSchema.DELETED_COLUMN_NAME)) {
+            packValues(values, count, 1);
+            return Encoding.PLAIN;
+        }
+        long trueCount = 0;
+        for (int index = 0; index < count; index++) {
+            trueCount += values[index];
+        }
+        chunk.trueCount += trueCount;
+        ByteOutput output = scratch.encodedValues;
+        output.writeInt(0);
+        writeRun(values, count, 1, isConstant);
+        Bytes.setInt(output.getData(), 0, output.getSize() - Integer.BYTES);
+        return Encoding.RLE;
     }
 
     private EncodedValues encodeDoubles(int count, int nullCount) {
@@ -118,9 +130,13 @@ final class LongColumnWriter extends ColumnWriter {
         return isDictionaryEnabled;
     }
 
+    private int getPlainWidth() {
+        return BaseFileLayout.isInt32(type) ? Integer.BYTES : Long.BYTES;
+    }
+
     private void writePlain(long[] values, int count) {
         ByteOutput output = scratch.encodedValues;
-        int width = BaseFileLayout.isInt32(type) ? Integer.BYTES : Long.BYTES;
+        int width = getPlainWidth();
         byte[] target = output.reserve(count * width);
         for (int index = 0; index < count; index++) {
             Bytes.setLong(target, index * width, values[index]);

@@ -8,6 +8,7 @@ import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.encoding.Bytes;
 import io.mergepool.format.encoding.Presence;
 import io.mergepool.format.vector.ColumnBuffer;
+import io.mergepool.protocol.TypeKind;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.LinkedBlockingDeque;
 import org.apache.parquet.format.Encoding;
@@ -26,6 +27,7 @@ final class PageDecoder {
 
     private ColumnType type;
     private final ByteOutput storedPage = new ByteOutput(0);
+    private final ByteOutput presentBits = new ByteOutput(0);
     private final CompressedValues compressedValues = new CompressedValues();
     private final DeltaBinaryPacked deltas = new DeltaBinaryPacked();
     private long[] lengthBuffer = NO_VALUES;
@@ -118,13 +120,12 @@ final class PageDecoder {
         PageHeader header = PageHeader.read(page);
         encoding = header.encoding();
         pageValueCount = header.rowCount() - header.nullCount();
-        page.consume(header.levelsLength());
-        // The definition levels are one run: repeated if all are equal, and otherwise bit-packed.
+        int levelsOffset = page.consume(header.levelsLength());
         if (header.nullCount() == 0 || pageValueCount == 0) {
             presence = pageValueCount == 0 ? Presence.NONE : Presence.ALL;
         } else {
-            presence = Presence.fromPresentBits(
-                    page.getData(), page.getPosition() - Math.ceilDiv(header.rowCount(), Byte.SIZE));
+            presence = DefinitionLevels.decode(
+                    new ByteInput(page.getData(), levelsOffset, header.levelsLength()), header.rowCount(), presentBits);
         }
         valuesLength = header.valuesLength();
         isCompressed = header.isCompressed();
@@ -262,6 +263,8 @@ final class PageDecoder {
                     for (int index = 0; index < count; index++) {
                         values[offset + index] = ColumnBuffer.createSlice(getDataPosition() + index * width, width);
                     }
+                } else if (type.kind() == TypeKind.BOOLEAN) {
+                    BitPacking.unpack(data, valuesOffset, 1, valueIndex, 0, values, offset, count);
                 } else {
                     int width = BaseFileLayout.isInt32(type) ? Integer.BYTES : Long.BYTES;
                     readPlainLongs(type, data, valuesOffset + valueIndex * width, values, offset, count);

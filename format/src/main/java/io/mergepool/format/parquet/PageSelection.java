@@ -106,9 +106,10 @@ final class PageSelection {
         return valueCount;
     }
 
-    /** Appends one bit for each row of a page that has a NULL. */
-    void writePresentBits(int pageIndex, ByteOutput output) {
-        output.writeBytes(
-                presentBits.getData(), pageBitOffsets[pageIndex], Math.ceilDiv(getRowCount(pageIndex), Byte.SIZE));
+    /** Appends the definition levels of a page that has NULLs and values. */
+    void writeLevels(int pageIndex, ByteOutput output) {
+        int valueCount = pageValueStarts[pageIndex + 1] - pageValueStarts[pageIndex];
+        DefinitionLevels.encode(
+                presentBits.getData(), pageBitOffsets[pageIndex], getRowCount(pageIndex), valueCount, output);
     }
 }
