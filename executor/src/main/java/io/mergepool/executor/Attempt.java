@@ -106,7 +106,8 @@ final class Attempt {
                         .setJobId(job.getJobId())
                         .setExecutorName(executorName)
                         .setIsOverlapped(isOverlapped)
-                        .setFormatVersion(StoredMessages.MERGE_OUTPUT_FORMAT_VERSION)
+                        .setFormatVersion(StoredMessages.MIN_MERGE_OUTPUT_FORMAT_VERSION)
+                        .setMaxFormatVersion(StoredMessages.MERGE_OUTPUT_FORMAT_VERSION)
                         .build()),
                 newGrant -> startWork(newGrant, requestTime),
                 error -> {
@@ -175,7 +176,7 @@ final class Attempt {
             reportError(new MergepoolException(
                     ErrorCode.UNAVAILABLE,
                     "The storage node reads only format version 1, but this executor writes version "
-                            + StoredMessages.MERGE_OUTPUT_FORMAT_VERSION));
+                            + StoredMessages.MIN_MERGE_OUTPUT_FORMAT_VERSION));
             return;
         }
         if (isInterruptRequested) {
@@ -204,7 +205,11 @@ final class Attempt {
             return;
         }
         state = State.MERGING;
-        merge = runner.startMerge(grant, requireNonNull(lease));
+        AttemptGrant.Builder mergeGrant = grant.toBuilder();
+        mergeGrant
+                .getSpecificationBuilder()
+                .setWritesVersion2Files(grant.getFormatVersion() < StoredMessages.MERGE_OUTPUT_FORMAT_VERSION);
+        merge = runner.startMerge(mergeGrant.build(), requireNonNull(lease));
         var _ = merge.getFinalUploadStart().thenRunAsync(this::announceEnd, loop);
         handleOnLoop(merge.getResult(), this::reportResult, this::reportError);
     }

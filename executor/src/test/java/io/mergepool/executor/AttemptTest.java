@@ -62,6 +62,19 @@ class AttemptTest {
                 });
     }
 
+    /** A node of release 0.3.0 requires format_version 3, and its grant names no version. */
+    @ParameterizedTest
+    @CsvSource({"0, true", "4, false"})
+    void writesTheFilesThatItsNodeReads(int grantVersion, boolean expectsVersion2Files) {
+        owner.grant.setFormatVersion(grantVersion);
+        beginAttempt();
+
+        assertThat(owner.beginRequest.getFormatVersion()).isEqualTo(3);
+        assertThat(owner.beginRequest.getMaxFormatVersion()).isEqualTo(4);
+        assertThat(merge.startedGrant.getSpecification().getWritesVersion2Files())
+                .isEqualTo(expectsVersion2Files);
+    }
+
     @Test
     void leavesJobOfFormatVersion1NodeToOtherExecutors() {
         attempt = createAttempt("");

@@ -9,12 +9,14 @@ final class FakeMerge implements MergeRunner, MergeRunner.MergeTask {
     final CompletableFuture<Checkpoint> result = new CompletableFuture<>();
     MergeProgress progress = new MergeProgress(0, 0, Checkpoint.getDefaultInstance(), 0);
     final CompletableFuture<Void> finalUploadStart = new CompletableFuture<>();
+    AttemptGrant startedGrant;
     AttemptLease lease;
     boolean isInterrupted;
     StoreWaits storeWaits = new StoreWaits(0, 0);
 
     @Override
     public MergeTask startMerge(AttemptGrant grant, AttemptLease attemptLease) {
+        startedGrant = grant;
         lease = attemptLease;
         return this;
     }

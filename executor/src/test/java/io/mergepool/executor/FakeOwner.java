@@ -21,11 +21,13 @@ final class FakeOwner implements JobOwner {
     final List<ReportAttemptRequest> reports = new ArrayList<>();
     CompletableFuture<ReportAttemptResponse> reportResponse = CompletableFuture.completedFuture(
             ReportAttemptResponse.newBuilder().setIsAccepted(true).build());
+    BeginAttemptRequest beginRequest;
     ErrorCode beginError;
     ErrorCode renewalError;
 
     @Override
     public CompletableFuture<AttemptGrant> beginAttempt(BeginAttemptRequest request) {
+        beginRequest = request;
         return createResponse(beginError, grant.build());
     }
 

@@ -124,7 +124,8 @@ public final class Merger {
         }
         // A search reaches the oldest run last and mostly finds its key there, unless the run's files interleave.
         boolean hasKeyFilters = specification.getDropTombstonesBelowSequence() == 0 || partitionKeyIndex > 0;
-        try (PageScratch scratch = new PageScratch(environment.getBufferPool(), hasKeyFilters);
+        try (PageScratch scratch = new PageScratch(
+                        environment.getBufferPool(), hasKeyFilters, specification.getWritesVersion2Files());
                 TemporaryRuns runs =
                         new TemporaryRuns(spillDirectory, getMaxRunMemoryBytes(), environment.getBufferPool())) {
             OutputFiles outputs = new OutputFiles(

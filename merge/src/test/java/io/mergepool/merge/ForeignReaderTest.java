@@ -166,7 +166,8 @@ class ForeignReaderTest {
                     .toList();
             int booleanIndex = file.types().indexOf(ColumnType.BOOLEAN);
 
-            assertThat(footer.schema.stream().skip(1).map(SchemaElement::getField_id)).isEqualTo(expectedIds);
+            assertThat(footer.schema.stream().skip(1).map(SchemaElement::getField_id))
+                    .isEqualTo(expectedIds);
             assertThat(booleanIndex).isLessThan(columnCount);
             assertThat(footer.row_groups.getFirst().columns.get(booleanIndex).meta_data.encodings)
                     .contains(Encoding.PLAIN);

@@ -16,8 +16,11 @@ import java.util.zip.CRC32C;
 public final class StoredMessages {
     public static final byte FORMAT_VERSION = 4;
 
-    /** The version that last changed merge outputs or their metadata. An executor serves each node that has the same. */
+    /** The version that last changed merge outputs or their metadata. A node requires it of its executors. */
     public static final int MERGE_OUTPUT_FORMAT_VERSION = 4;
+
+    /** That of release 0.3.0, whose nodes an executor serves too. */
+    public static final int MIN_MERGE_OUTPUT_FORMAT_VERSION = 3;
 
     public static final int ENVELOPE_BYTES = 1 + Integer.BYTES;
 

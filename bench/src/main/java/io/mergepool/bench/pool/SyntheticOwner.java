@@ -15,6 +15,7 @@ import io.mergepool.protocol.RenewAttemptRequest;
 import io.mergepool.protocol.RenewAttemptResponse;
 import io.mergepool.protocol.ReportAttemptRequest;
 import io.mergepool.protocol.ReportAttemptResponse;
+import io.mergepool.store.StoredMessages;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -202,6 +203,7 @@ final class SyntheticOwner implements JobOwner {
                     job.tenant, request.getExecutorName(), job.submissionSeconds, job.grantSeconds);
         }
         AttemptGrant.Builder grant = AttemptGrant.newBuilder()
+                .setFormatVersion(StoredMessages.MERGE_OUTPUT_FORMAT_VERSION)
                 .setToken(AttemptToken.newBuilder().setJobId(request.getJobId()).setAttemptNumber(job.attemptNumber))
                 .setLeaseMillis(LEASE_DURATION.toMillis())
                 .setOutputPrefix("%s/attempt-%d/".formatted(request.getJobId(), job.attemptNumber));

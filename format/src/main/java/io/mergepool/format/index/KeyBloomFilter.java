@@ -11,7 +11,7 @@ import java.util.Arrays;
  * its own checksum, so that a test reads and verifies only 32 bytes.
  */
 public final class KeyBloomFilter {
-    static final int BLOCK_BYTES = 32;
+    public static final int BLOCK_BYTES = 32;
 
     /** 8 bits a key, for about 3% false positives. */
     private static final int KEYS_PER_BLOCK = 28;

@@ -27,13 +27,18 @@ public final class KeyIndexEncoder {
     private final List<long[]> fields = new ArrayList<>();
     private final ByteOutput normalizedKeys = new ByteOutput(0);
     private final ByteOutput wordParameters = new ByteOutput(0);
-    private final PageWriter pageWriter = new PageWriter();
+    private final PageWriter pageWriter;
 
     private int rowCount;
     private int codeBitCount;
 
     /** @param hasFilters false for files in which a search is expected to find its key */
     public KeyIndexEncoder(int maxRowCount, boolean hasFilters) {
+        this(maxRowCount, hasFilters, new TreePageWriter());
+    }
+
+    public KeyIndexEncoder(int maxRowCount, boolean hasFilters, PageWriter pageWriter) {
+        this.pageWriter = pageWriter;
         this.hasFilters = hasFilters;
         this.words = new long[maxRowCount];
         this.hashes = new long[hasFilters ? maxRowCount : 0];
@@ -43,7 +48,7 @@ public final class KeyIndexEncoder {
 
     /** Returns the last page that was encoded. */
     public ByteOutput getPageBytes() {
-        return pageWriter.output;
+        return pageWriter.getOutput();
     }
 
     /**

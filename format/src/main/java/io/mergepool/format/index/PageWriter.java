@@ -1,26 +1,11 @@
 package io.mergepool.format.index;
 
-import static io.mergepool.format.index.PageLayout.GROUP_SHIFT;
-import static io.mergepool.format.index.PageLayout.LEAVES_PER_GROUP;
-import static io.mergepool.format.index.PageLayout.MAX_LEAF_FENCE;
-import static io.mergepool.format.index.PageLayout.MAX_LEAF_SHIFT;
-import static io.mergepool.format.index.PageLayout.MIN_LEAF_SHIFT;
-import static io.mergepool.format.index.PageLayout.SUFFIX_LOCATION_BYTES;
-
 import io.mergepool.format.encoding.BitPacking;
 import io.mergepool.format.encoding.ByteOutput;
-import io.mergepool.format.encoding.Bytes;
-import java.util.Arrays;
 import java.util.List;
 
-/** Lays out the codes of one page of the key index after another. For one thread. */
-final class PageWriter {
-    /** The packed values of a leaf take at most two cache lines, unless 8 rows take more. */
-    private static final int MAX_LEAF_BITS = 1024;
-
-    /** The filter of a page whose codes are this close together would be larger than its keys, and reject few. */
-    private static final long MAX_DENSE_CODES_PER_KEY = 3;
-
+/** Lays out the codes of one page of the key index after another, in one format version. For one thread. */
+public interface PageWriter {
     /**
      * Normalized keys. Each starts with the same prefixLength bytes, and its bytes from packedLength on are its suffix.
      *
@@ -32,215 +17,72 @@ final class PageWriter {
     }
 
     /** The keys of a page. Each element of fields has one field of every row's code. */
-    record Codes(int rowCount, List<long[]> fields, int bitCount, ByteOutput wordParameters, KeyBytes keys) {}
+    record Codes(int rowCount, List<long[]> fields, int bitCount, ByteOutput wordParameters, KeyBytes keys) {
+        /** The filter of a page whose codes are this close together would be larger than its keys, and reject few. */
+        private static final long MAX_DENSE_CODES_PER_KEY = 3;
 
-    final ByteOutput output = new ByteOutput(0);
-
-    private final long[] groupValues = new long[(LEAVES_PER_GROUP << MAX_LEAF_SHIFT) + BitPacking.PADDING_VALUE_COUNT];
-    private final int[] bitWidths = new int[PageLayout.MAX_FIELD_COUNT];
-    private final int[] suffixOffsets = new int[LEAVES_PER_GROUP + 1];
-    private final ByteOutput packedFields = new ByteOutput(0);
-
-    private int leafShift;
-    private long pageOffset;
-
-    /**
-     * Replaces the content of output with a page.
-     *
-     * @param hashes those of the keys, or empty for a page without a filter
-     */
-    KeyIndexPage writePage(Codes codes, long[] hashes, long offset) {
-        int rowCount = codes.rowCount;
-        long[] heads = codes.fields.getFirst();
-        long headSpan = heads[rowCount - 1] - heads[0];
-        int headStep = PageLayout.getHeadStep(codes.bitCount, codes.keys.suffixBytes > 0);
-        pageOffset = offset;
-        leafShift = chooseLeafShift(codes, headSpan - (long) headStep * (rowCount - 1));
-        output.setSize(0);
-        boolean isDense = headStep > 0 && Long.compareUnsigned(headSpan, MAX_DENSE_CODES_PER_KEY * (rowCount - 1)) < 0;
-        int filterBlockCount =
-                hashes.length > 0 && !isDense ? KeyBloomFilter.writeFilter(hashes, rowCount, offset, output) : 0;
-        int groupRowCount = LEAVES_PER_GROUP << leafShift;
-        int groupCount = Math.ceilDiv(rowCount, groupRowCount);
-
-        int headerStart = output.getSize();
-        int fenceShift = Math.max(0, BitPacking.getBitWidth(headSpan) - (Integer.SIZE - 1));
-        output.writeByte(codes.wordParameters.getSize() / PageLayout.HEADER_BYTES_PER_WORD);
-        output.writeByte(leafShift);
-        output.writeByte(fenceShift);
-        output.writeByte(codes.keys.suffixBytes > 0 ? 1 : 0);
-        output.writeInt(codes.keys.prefixLength);
-        output.writeLong(heads[0]);
-        output.writeBytes(codes.wordParameters.getData(), 0, codes.wordParameters.getSize());
-        for (int startRow = 0; startRow < rowCount; startRow += groupRowCount) {
-            output.writeInt((int) ((heads[startRow] - heads[0]) >>> fenceShift));
+        /** Returns the least difference of adjacent heads, 0 or 1. */
+        public int getHeadStep() {
+            return PageLayout.getHeadStep(bitCount, keys.suffixBytes > 0);
         }
-        output.writeBytes(codes.keys.data, codes.keys.offsets[0], codes.keys.prefixLength);
-        int headerEnd = PageLayout.alignLength(output.getSize() + Integer.BYTES);
-        int nodeLength = PageLayout.getNodeLength(PageLayout.countFields(codes.bitCount));
-        padOutput(headerEnd + groupCount * nodeLength);
-        ChecksummedSection.setChecksum(output.getData(), headerStart, headerEnd - headerStart, pageOffset);
 
-        for (int groupIndex = 0; groupIndex < groupCount; groupIndex++) {
-            int startRow = groupIndex * groupRowCount;
-            int nodeStart = headerEnd + groupIndex * nodeLength;
-            writeGroup(codes, startRow, Math.min(rowCount, startRow + groupRowCount), headStep, nodeStart);
-            ChecksummedSection.setChecksum(output.getData(), nodeStart, nodeLength, pageOffset);
+        /** Returns the difference of the last head and the first, an unsigned number. */
+        public long getHeadSpan() {
+            return fields.getFirst()[rowCount - 1] - fields.getFirst()[0];
         }
-        padOutput(PageLayout.alignLength(output.getSize()));
-        int filterChecksum = Bytes.computeCrc32c(output.getData(), 0, headerStart);
-        return new KeyIndexPage(
-                0, offset, output.getSize(), rowCount, filterBlockCount, filterChecksum, headerEnd - headerStart);
-    }
 
-    private void padOutput(int size) {
-        Arrays.fill(output.reserve(size - output.getSize()), output.getSize(), size, (byte) 0);
-        output.setSize(size);
-    }
+        /** Appends a filter of {@code hashes}, unless they are empty or the codes are dense. Returns its block count. */
+        public int writeFilter(long[] hashes, long pageOffset, ByteOutput output) {
+            boolean isDense = getHeadStep() > 0
+                    && Long.compareUnsigned(getHeadSpan(), MAX_DENSE_CODES_PER_KEY * (rowCount - 1)) < 0;
+            return hashes.length == 0 || isDense ? 0 : KeyBloomFilter.writeFilter(hashes, rowCount, pageOffset, output);
+        }
 
-    private static int chooseLeafShift(Codes codes, long storedHeadSpan) {
-        long rowBits = BitPacking.getBitWidth(Long.divideUnsigned(storedHeadSpan, Math.ceilDiv(codes.rowCount, 32)))
-                + Math.max(0, codes.bitCount - Long.SIZE)
-                + (long) Byte.SIZE * codes.keys.suffixBytes / codes.rowCount;
-        return Math.clamp(
-                BitPacking.getBitWidth(MAX_LEAF_BITS / Math.max(1, rowBits)) - 1, MIN_LEAF_SHIFT, MAX_LEAF_SHIFT);
-    }
+        /** Appends a header up to its fences, and returns their shift. */
+        public int writeParameters(int rowShift, ByteOutput output) {
+            int fenceShift = Math.max(0, BitPacking.getBitWidth(getHeadSpan()) - (Integer.SIZE - 1));
+            output.writeByte(wordParameters.getSize() / PageLayout.HEADER_BYTES_PER_WORD);
+            output.writeByte(rowShift);
+            output.writeByte(fenceShift);
+            output.writeByte(keys.suffixBytes > 0 ? 1 : 0);
+            output.writeInt(keys.prefixLength);
+            output.writeLong(fields.getFirst()[0]);
+            output.writeBytes(wordParameters.getData(), 0, wordParameters.getSize());
+            return fenceShift;
+        }
 
-    /** Appends the suffixes and the leaves of the rows [startRow, endRow), and fills the node at nodeStart. */
-    private void writeGroup(Codes codes, int startRow, int endRow, int headStep, int nodeStart) {
-        int rowCount = endRow - startRow;
-        int leafCount = Math.ceilDiv(rowCount, 1 << leafShift);
-        int fieldCount = PageLayout.countFields(codes.bitCount);
-        int fenceShift = writeFences(codes.fields.getFirst(), startRow, endRow, nodeStart);
-        packedFields.setSize(0);
-        for (int fieldIndex = 0; fieldIndex < fieldCount; fieldIndex++) {
-            long[] field = codes.fields.get(fieldIndex);
-            long base = fieldIndex == 0 ? field[startRow] : findCommonBits(field, startRow, endRow);
-            if (fieldIndex == 0) {
-                subtractLeafBases(field, startRow, rowCount, headStep, fenceShift);
-            } else {
-                for (int index = 0; index < rowCount; index++) {
-                    groupValues[index] = field[startRow + index] - base;
-                }
+        /** Returns the leading bits that a field of the rows [startRow, endRow) shares, followed by zeros. */
+        public long findCommonBits(int fieldIndex, int startRow, int endRow) {
+            long[] field = fields.get(fieldIndex);
+            long firstValue = field[startRow];
+            long varyingBits = 0;
+            for (int rowIndex = startRow; rowIndex < endRow; rowIndex++) {
+                varyingBits |= field[rowIndex] ^ firstValue;
             }
-            bitWidths[fieldIndex] = packGroupValues(rowCount, leafCount << leafShift);
-            int offset = nodeStart + PageLayout.NODE_FIELDS_OFFSET + fieldIndex * PageLayout.NODE_BYTES_PER_FIELD;
-            output.getData()[offset] = (byte) bitWidths[fieldIndex];
-            Bytes.setLong(output.getData(), offset + Byte.BYTES, base);
+            return varyingBits < 0 ? 0 : firstValue & (-1L << BitPacking.getBitWidth(varyingBits));
         }
-        boolean hasSuffixes = codes.keys.suffixBytes > 0;
-        if (hasSuffixes) {
-            writeSuffixes(codes.keys, startRow, endRow);
-        }
-        int contentLength = packedFields.getSize() / leafCount + (hasSuffixes ? SUFFIX_LOCATION_BYTES : 0);
-        int leafLength = contentLength == 0 ? 0 : contentLength + Integer.BYTES;
-        Bytes.setInt(output.getData(), nodeStart + PageLayout.NODE_LEAVES_OFFSET, output.getSize());
-        setShort(nodeStart + PageLayout.NODE_LEAF_LENGTH_OFFSET, leafLength);
-        if (leafLength > 0) {
-            writeLeaves(leafCount, leafLength, fieldCount, hasSuffixes);
-        }
-    }
 
-    /** Returns their shift. */
-    private int writeFences(long[] heads, int startRow, int endRow, int nodeStart) {
-        int fenceShift = Math.max(0, BitPacking.getBitWidth(heads[endRow - 1] - heads[startRow]) - (Short.SIZE - 1));
-        output.getData()[nodeStart + PageLayout.NODE_FENCE_SHIFT_OFFSET] = (byte) fenceShift;
-        for (int leafIndex = 0; leafIndex < 1 << GROUP_SHIFT; leafIndex++) {
-            int rowIndex = startRow + (leafIndex << leafShift);
-            setShort(
-                    nodeStart + leafIndex * Short.BYTES,
-                    rowIndex < endRow ? (int) ((heads[rowIndex] - heads[startRow]) >>> fenceShift) : MAX_LEAF_FENCE);
-        }
-        return fenceShift;
-    }
-
-    private void setShort(int offset, int value) {
-        output.getData()[offset] = (byte) value;
-        output.getData()[offset + 1] = (byte) (value >>> Byte.SIZE);
-    }
-
-    /** Returns the leading bits that {@code field[startRow, endRow)} share, followed by zeros. */
-    private static long findCommonBits(long[] field, int startRow, int endRow) {
-        long firstValue = field[startRow];
-        long varyingBits = 0;
-        for (int rowIndex = startRow; rowIndex < endRow; rowIndex++) {
-            varyingBits |= field[rowIndex] ^ firstValue;
-        }
-        return varyingBits < 0 ? 0 : firstValue & (-1L << BitPacking.getBitWidth(varyingBits));
-    }
-
-    /** Sets groupValues to the stored heads. See {@link Nodes#getLeafBase}. */
-    private void subtractLeafBases(long[] heads, int startRow, int rowCount, long headStep, int fenceShift) {
-        long subtrahend = 0;
-        int rowMask = (1 << leafShift) - 1;
-        for (int index = 0; index < rowCount; index++) {
-            long distance = heads[startRow + index] - heads[startRow];
-            subtrahend = (index & rowMask) == 0 ? distance >>> fenceShift << fenceShift : subtrahend + headStep;
-            groupValues[index] = distance - subtrahend;
-        }
-    }
-
-    /** Appends groupValues to packedFields, and returns their bit width. */
-    private int packGroupValues(int rowCount, int paddedRowCount) {
-        long usedBits = 0;
-        for (int index = 0; index < rowCount; index++) {
-            usedBits |= groupValues[index];
-        }
-        Arrays.fill(groupValues, rowCount, paddedRowCount, 0);
-        int bitWidth = BitPacking.getBitWidth(usedBits);
-        if (bitWidth < Long.SIZE - Byte.SIZE) {
-            BitPacking.packInPlace(groupValues, paddedRowCount, 0, bitWidth, packedFields);
-        } else {
-            BitPacking.pack(groupValues, 0, paddedRowCount, 0, bitWidth, packedFields);
-        }
-        return bitWidth;
-    }
-
-    /** Appends one section for each leaf that has a suffix, and sets suffixOffsets. */
-    private void writeSuffixes(KeyBytes keys, int startRow, int endRow) {
-        suffixOffsets[0] = output.getSize();
-        for (int leafIndex = 0, rowIndex = startRow; rowIndex < endRow; leafIndex++) {
-            int sectionStart = output.getSize();
+        /** Appends the length and the suffix of each of the rows [startRow, endRow). Returns whether any has one. */
+        public boolean writeSuffixes(int startRow, int endRow, ByteOutput output) {
             boolean hasSuffix = false;
-            for (int leafEnd = Math.min(endRow, rowIndex + (1 << leafShift)); rowIndex < leafEnd; rowIndex++) {
+            for (int rowIndex = startRow; rowIndex < endRow; rowIndex++) {
                 int end = keys.offsets[rowIndex + 1];
                 int start = Math.min(end, keys.offsets[rowIndex] + keys.packedLength);
                 output.writeVarint(end - start);
                 output.writeBytes(keys.data, start, end - start);
                 hasSuffix |= start < end;
             }
-            if (hasSuffix) {
-                output.writeInt(0);
-                ChecksummedSection.setChecksum(
-                        output.getData(), sectionStart, output.getSize() - sectionStart, pageOffset);
-            } else {
-                output.setSize(sectionStart);
-            }
-            suffixOffsets[leafIndex + 1] = output.getSize();
+            return hasSuffix;
         }
     }
 
-    /** Divides each field of packedFields among the leaves. */
-    private void writeLeaves(int leafCount, int leafLength, int fieldCount, boolean hasSuffixes) {
-        int leavesStart = output.getSize();
-        byte[] target = output.reserve(leafCount * leafLength);
-        output.setSize(leavesStart + leafCount * leafLength);
-        int fieldStart = leavesStart;
-        for (int fieldIndex = 0, sourceOffset = 0; fieldIndex < fieldCount; fieldIndex++) {
-            int length = bitWidths[fieldIndex] << (leafShift - MIN_LEAF_SHIFT);
-            for (int leafIndex = 0; leafIndex < leafCount; leafIndex++, sourceOffset += length) {
-                System.arraycopy(
-                        packedFields.getData(), sourceOffset, target, fieldStart + leafIndex * leafLength, length);
-            }
-            fieldStart += length;
-        }
-        for (int leafIndex = 0; hasSuffixes && leafIndex < leafCount; leafIndex++) {
-            int offset = fieldStart + leafIndex * leafLength;
-            Bytes.setInt(target, offset, suffixOffsets[leafIndex]);
-            Bytes.setInt(target, offset + Integer.BYTES, suffixOffsets[leafIndex + 1] - suffixOffsets[leafIndex]);
-        }
-        for (int leafIndex = 0; leafIndex < leafCount; leafIndex++) {
-            ChecksummedSection.setChecksum(target, leavesStart + leafIndex * leafLength, leafLength, pageOffset);
-        }
-    }
+    /**
+     * Replaces the content of {@link #getOutput} with a page.
+     *
+     * @param hashes those of the keys, or empty for a page without a filter
+     * @param offset the position of the page within the key index
+     */
+    KeyIndexPage writePage(Codes codes, long[] hashes, long offset);
+
+    ByteOutput getOutput();
 }

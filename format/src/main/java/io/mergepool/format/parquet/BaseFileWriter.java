@@ -60,6 +60,7 @@ public final class BaseFileWriter {
     record RowGroup(List<PageRows> pages, List<ColumnChunk> chunks) {}
 
     private final BaseFileLayout layout;
+    private final int formatVersion;
     private final boolean isTemporary;
     private final BufferPool buffers;
     private final KeyCodec keyCodec;
@@ -84,6 +85,7 @@ public final class BaseFileWriter {
     /** @param isTemporary omits compression and the key index, for a file that is read once */
     public BaseFileWriter(BaseFileLayout layout, PageScratch scratch, boolean isTemporary) {
         this.layout = layout;
+        this.formatVersion = scratch.writesVersion2 ? 2 : FileIndex.FORMAT_VERSION;
         this.isTemporary = isTemporary;
         this.buffers = scratch.buffers;
         this.keyIndexEncoder = scratch.keyIndexEncoder;
@@ -263,7 +265,7 @@ public final class BaseFileWriter {
             finishRowGroup();
         }
         CRC32C checksum = new CRC32C();
-        FileAssembler assembler = new FileAssembler(layout, rowGroups, keyIndexPages);
+        FileAssembler assembler = new FileAssembler(formatVersion, layout, rowGroups, keyIndexPages);
         ByteBuffer data = assembler.assembleFile(
                 columnWriters.stream().map(ColumnWriter::getDataPages).toList(), keyIndexBytes, checksum, buffers);
         FileMetadata finishedMetadata = metadata.setName(name)

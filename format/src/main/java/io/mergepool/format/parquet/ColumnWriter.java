@@ -109,7 +109,8 @@ abstract sealed class ColumnWriter permits LongColumnWriter, BytesColumnWriter {
         ByteOutput levels = scratch.encodedLevels;
         levels.setSize(0);
         if (valueCount > 0 && valueCount < rowCount) {
-            selection.writeLevels(pageIndex, levels);
+            selection.writeLevels(
+                    pageIndex, !scratch.writesVersion2 && DefinitionLevels.isSparse(valueCount, rowCount), levels);
         } else if (column.isNullable()) {
             levels.writeVarint(rowCount << 1);
             levels.writeByte(valueCount == 0 ? 0 : 1);

@@ -18,11 +18,14 @@ final class DefinitionLevels {
 
     private DefinitionLevels() {}
 
+    static boolean isSparse(int valueCount, int rowCount) {
+        return valueCount * MIN_ROWS_PER_VALUE <= rowCount;
+    }
+
     /** Appends the runs of the {@code rowCount} bits at {@code bits[start]}, whose last byte is padded with zeros. */
-    static void encode(byte[] bits, int start, int rowCount, int valueCount, ByteOutput output) {
+    static void encode(byte[] bits, int start, int rowCount, boolean isSparse, ByteOutput output) {
         int length = Math.ceilDiv(rowCount, Byte.SIZE);
         int packedStart = 0;
-        boolean isSparse = valueCount * MIN_ROWS_PER_VALUE <= rowCount;
         for (int index = 0; isSparse && index < length; index++) {
             int zeroStart = index;
             while (index < length && bits[start + index] == 0) {

@@ -31,13 +31,12 @@ import org.apache.parquet.format.Util;
 
 /** Lays out one file: column chunks, the key index, then the metadata that {@link FileIndex} describes. */
 final class FileAssembler {
-    private static final String CREATED_BY = "mergepool version 1.0.0 (build format-" + FileIndex.FORMAT_VERSION + ")";
-
     /** The specification asks for 1, whichever encodings and page versions a file uses. */
     private static final int PARQUET_VERSION = 1;
 
     private static final int COPY_STEP_BYTES = 128 << 10;
 
+    private final int formatVersion;
     private final BaseFileLayout layout;
     private final List<BaseFileWriter.RowGroup> rowGroups;
     private final List<KeyIndexPage> keyIndexPages;
@@ -48,7 +47,12 @@ final class FileAssembler {
     private long keyIndexOffset;
 
     /** @param keyIndexPages empty for a file without a key index */
-    FileAssembler(BaseFileLayout layout, List<BaseFileWriter.RowGroup> rowGroups, List<KeyIndexPage> keyIndexPages) {
+    FileAssembler(
+            int formatVersion,
+            BaseFileLayout layout,
+            List<BaseFileWriter.RowGroup> rowGroups,
+            List<KeyIndexPage> keyIndexPages) {
+        this.formatVersion = formatVersion;
         this.layout = layout;
         this.rowGroups = rowGroups;
         this.keyIndexPages = keyIndexPages;
@@ -63,7 +67,7 @@ final class FileAssembler {
             List<RowGroup> footerGroups = addColumnChunks(dataPages);
             addKeyIndex(keyIndexBytes);
             ByteArrayOutputStream metadata = new ByteArrayOutputStream();
-            metadata.writeBytes(FileIndex.encode(layout, rowGroups, keyIndexOffset, keyIndexPages));
+            metadata.writeBytes(FileIndex.encode(formatVersion, layout, rowGroups, keyIndexOffset, keyIndexPages));
             writePageIndexes(footerGroups, metadata);
             ByteArrayOutputStream footer = new ByteArrayOutputStream();
             Util.writeFileMetaData(createFooter(footerGroups), footer);
@@ -230,7 +234,7 @@ final class FileAssembler {
     private FileMetaData createFooter(List<RowGroup> footerGroups) {
         long rowCount = footerGroups.stream().mapToLong(RowGroup::getNum_rows).sum();
         return new FileMetaData(PARQUET_VERSION, layout.toParquetSchema(), rowCount, footerGroups)
-                .setCreated_by(CREATED_BY)
+                .setCreated_by("mergepool version 1.0.0 (build format-" + formatVersion + ")")
                 .setColumn_orders(
                         Collections.nCopies(layout.columns().size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
     }

@@ -58,9 +58,13 @@ final class FileIndex {
     private final int endAbsentColumn;
 
     static byte[] encode(
-            BaseFileLayout layout, List<RowGroup> rowGroups, long keyIndexOffset, List<KeyIndexPage> keyIndexPages) {
+            int version,
+            BaseFileLayout layout,
+            List<RowGroup> rowGroups,
+            long keyIndexOffset,
+            List<KeyIndexPage> keyIndexPages) {
         ByteOutput output = new ByteOutput(1024);
-        output.writeVarint(FORMAT_VERSION);
+        output.writeVarint(version);
         output.writeInt(layout.computeFingerprint());
         output.writeVarint(rowGroups.size());
         output.writeVarint(
@@ -85,7 +89,9 @@ final class FileIndex {
         for (KeyIndexPage page : keyIndexPages) {
             output.writeVarint(page.length());
             output.writeVarint(page.filterBlockCount());
-            output.writeInt(page.filterChecksum());
+            if (version == FORMAT_VERSION) {
+                output.writeInt(page.filterChecksum());
+            }
             output.writeVarint(page.headerLength());
         }
         return output.toByteArray();

@@ -65,7 +65,7 @@ final class LongColumnWriter extends ColumnWriter {
     /** Iceberg's vectorized reader refuses RLE booleans. It does not read the tombstone flags, whose pages are often constant. */
     private Encoding encodeBooleans(int count, boolean isConstant) {
         long[] values = scratch.values;
-        if (!column.name().equals(TableSchema.DELETED_COLUMN_NAME)) {
+        if (!column.name().equals(TableSchema.DELETED_COLUMN_NAME) && !scratch.writesVersion2) {
             packValues(values, count, 1);
             return Encoding.PLAIN;
         }

@@ -5,6 +5,7 @@ import io.mergepool.format.encoding.BufferPool;
 import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.encoding.Prefetcher;
 import io.mergepool.format.index.KeyIndexEncoder;
+import io.mergepool.format.migration.Version2PageWriter;
 
 /** The working memory for encoding one page, which the writers of one thread share so that it stays in cache. */
 public final class PageScratch implements AutoCloseable {
@@ -29,14 +30,20 @@ public final class PageScratch implements AutoCloseable {
 
     final KeyIndexEncoder keyIndexEncoder;
 
+    /** The files have format version 2, with its key index, RLE booleans and one run of definition levels. */
+    final boolean writesVersion2;
+
     public PageScratch(BufferPool buffers) {
-        this(buffers, /* hasKeyFilters= */ true);
+        this(buffers, /* hasKeyFilters= */ true, /* writesVersion2= */ false);
     }
 
     /** @param hasKeyFilters whether the key indexes of the files get Bloom filters */
-    public PageScratch(BufferPool buffers, boolean hasKeyFilters) {
+    public PageScratch(BufferPool buffers, boolean hasKeyFilters, boolean writesVersion2) {
+        this.writesVersion2 = writesVersion2;
         this.buffers = buffers;
-        this.keyIndexEncoder = new KeyIndexEncoder(BaseFileWriter.MAX_PAGE_ROW_COUNT, hasKeyFilters);
+        this.keyIndexEncoder = writesVersion2
+                ? new KeyIndexEncoder(BaseFileWriter.MAX_PAGE_ROW_COUNT, hasKeyFilters, new Version2PageWriter())
+                : new KeyIndexEncoder(BaseFileWriter.MAX_PAGE_ROW_COUNT, hasKeyFilters);
     }
 
     @Override

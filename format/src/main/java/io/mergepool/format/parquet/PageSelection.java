@@ -107,9 +107,8 @@ final class PageSelection {
     }
 
     /** Appends the definition levels of a page that has NULLs and values. */
-    void writeLevels(int pageIndex, ByteOutput output) {
-        int valueCount = pageValueStarts[pageIndex + 1] - pageValueStarts[pageIndex];
+    void writeLevels(int pageIndex, boolean isSparse, ByteOutput output) {
         DefinitionLevels.encode(
-                presentBits.getData(), pageBitOffsets[pageIndex], getRowCount(pageIndex), valueCount, output);
+                presentBits.getData(), pageBitOffsets[pageIndex], getRowCount(pageIndex), isSparse, output);
     }
 }

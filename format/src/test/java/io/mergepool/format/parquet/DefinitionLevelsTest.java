@@ -14,8 +14,8 @@ import org.junit.jupiter.api.Test;
 final class DefinitionLevelsTest {
     private static byte[] encodeLevels(BitSet presentRows, int rowCount) {
         ByteOutput output = new ByteOutput(0);
-        DefinitionLevels.encode(
-                Arrays.copyOf(presentRows.toByteArray(), rowCount), 0, rowCount, presentRows.cardinality(), output);
+        boolean isSparse = DefinitionLevels.isSparse(presentRows.cardinality(), rowCount);
+        DefinitionLevels.encode(Arrays.copyOf(presentRows.toByteArray(), rowCount), 0, rowCount, isSparse, output);
         return output.toByteArray();
     }
 
@@ -31,7 +31,9 @@ final class DefinitionLevelsTest {
 
             Presence presence = DefinitionLevels.decode(new ByteInput(levels, 0, levels.length), rowCount, buffer);
 
-            assertThat(IntStream.range(0, rowCount).filter(row -> presence.getBits(row, 1) != 0).toArray())
+            assertThat(IntStream.range(0, rowCount)
+                            .filter(row -> presence.getBits(row, 1) != 0)
+                            .toArray())
                     .isEqualTo(presentRows.stream().toArray());
         }
     }

@@ -25,13 +25,15 @@ public final class JobGrpcService extends JobServiceGrpc.JobServiceImplBase {
     public void beginAttempt(BeginAttemptRequest request, StreamObserver<AttemptGrant> observer) {
         Futures.respondLater(observer, () -> {
             // Any code but FENCED makes the pool offer the job to another executor.
-            if (request.getFormatVersion() != StoredMessages.MERGE_OUTPUT_FORMAT_VERSION) {
+            int maxVersion = Math.max(1, Math.max(request.getFormatVersion(), request.getMaxFormatVersion()));
+            if (request.getFormatVersion() > StoredMessages.MERGE_OUTPUT_FORMAT_VERSION
+                    || maxVersion < StoredMessages.MERGE_OUTPUT_FORMAT_VERSION) {
                 throw new MergepoolException(
                         ErrorCode.INVALID_ARGUMENT,
                         "Executor %s writes format version %d, but this node requires version %d; run the same release on both"
                                 .formatted(
                                         request.getExecutorName(),
-                                        Math.max(1, request.getFormatVersion()),
+                                        maxVersion,
                                         StoredMessages.MERGE_OUTPUT_FORMAT_VERSION));
             }
             return host.beginAttempt(request);

@@ -22,6 +22,7 @@ import io.mergepool.shard.HostContext;
 import io.mergepool.shard.ownership.OwnedShard;
 import io.mergepool.shard.ownership.StoredManifest;
 import io.mergepool.shard.write.Backlog;
+import io.mergepool.store.StoredMessages;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -229,7 +230,8 @@ public final class ShardJobs {
             queueJob(job);
             throw new MergepoolException(ErrorCode.FENCED, "Job %s is no longer short".formatted(job.id));
         }
-        AttemptGrant.Builder grant = AttemptGrant.newBuilder();
+        AttemptGrant.Builder grant =
+                AttemptGrant.newBuilder().setFormatVersion(StoredMessages.MERGE_OUTPUT_FORMAT_VERSION);
         if (job.specification == null) {
             job.specification = planner.fixInputs(job, request.getIsOverlapped());
             grant.setMinimumDurationMillis(directory.takeDelayMillis());
