@@ -39,13 +39,9 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("UndefinedEquals") // CompletableFuture compares by identity.
 public final class Catalog implements AutoCloseable {
     private static final int RETAINED_UPDATE_COUNT = 128;
-    private static final Supplier<CompletableFuture<Boolean>> NO_PRECONDITION =
-            () -> CompletableFuture.completedFuture(true);
 
     private record Update(
-            Supplier<CompletableFuture<Boolean>> precondition,
-            BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change,
-            CompletableFuture<CatalogSnapshot> result) {}
+            BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change, CompletableFuture<CatalogSnapshot> result) {}
 
     /** @param etag null if the object is absent */
     private record StoredCatalog(
@@ -182,14 +178,7 @@ public final class Catalog implements AutoCloseable {
     /** @param tenantName the tenant whose statement the update is, which then waits for the updates without one */
     CompletableFuture<CatalogSnapshot> updateCatalog(
             @Nullable String tenantName, BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change) {
-        return updateCatalog(tenantName, NO_PRECONDITION, change);
-    }
-
-    private CompletableFuture<CatalogSnapshot> updateCatalog(
-            @Nullable String tenantName,
-            Supplier<CompletableFuture<Boolean>> precondition,
-            BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change) {
-        Update update = new Update(precondition, change, new CompletableFuture<>());
+        Update update = new Update(change, new CompletableFuture<>());
         loop.execute(() -> {
             waitingUpdates.addUpdate(tenantName, update);
             startNextUpdate();
@@ -200,18 +189,7 @@ public final class Catalog implements AutoCloseable {
     /** Blocks for {@link #updateCatalog}, and cancels it at the timeout. */
     public CatalogSnapshot applyUpdate(
             @Nullable String tenantName, BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change) {
-        return applyUpdate(tenantName, NO_PRECONDITION, change);
-    }
-
-    /**
-     * @param precondition tests state outside the catalog, after each attempt has read the version that it replaces. If false,
-     *     the update changes nothing
-     */
-    CatalogSnapshot applyUpdate(
-            @Nullable String tenantName,
-            Supplier<CompletableFuture<Boolean>> precondition,
-            BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change) {
-        CompletableFuture<CatalogSnapshot> update = updateCatalog(tenantName, precondition, change);
+        CompletableFuture<CatalogSnapshot> update = updateCatalog(tenantName, change);
         try {
             return Futures.awaitResult(update, "update the catalog");
         } finally {
@@ -246,14 +224,10 @@ public final class Catalog implements AutoCloseable {
 
     private CompletableFuture<CatalogSnapshot> attemptUpdate(Update update) {
         CatalogSnapshot base = snapshot;
-        return update.precondition
-                .get()
-                .thenCompose(isNeeded -> SafetyRule.CATALOG_SWAP_FOLLOWS_LEASE_CHECK.isEnforced()
-                        ? writerCheck.get().thenApply(_ -> isNeeded)
-                        : CompletableFuture.completedFuture(isNeeded))
-                .thenComposeAsync(
-                        isNeeded -> isNeeded ? swapCatalog(update, base) : CompletableFuture.completedFuture(base),
-                        loop);
+        CompletableFuture<Void> check = SafetyRule.CATALOG_SWAP_FOLLOWS_LEASE_CHECK.isEnforced()
+                ? writerCheck.get()
+                : CompletableFuture.completedFuture(null);
+        return check.thenComposeAsync(_ -> swapCatalog(update, base), loop);
     }
 
     private CompletableFuture<CatalogSnapshot> swapCatalog(Update update, CatalogSnapshot base) {

@@ -80,11 +80,7 @@ public final class Peers implements AutoCloseable {
     /** @param tenantName the tenant whose statement the update is, or null */
     public CatalogSnapshot publishUpdate(
             @Nullable String tenantName, BiConsumer<CatalogSnapshot, GroupCatalog.Builder> change) {
-        return publishSnapshot(catalog.applyUpdate(tenantName, change));
-    }
-
-    /** Waits briefly until the other nodes have read {@code updated}, and returns it. */
-    public CatalogSnapshot publishSnapshot(CatalogSnapshot updated) {
+        CatalogSnapshot updated = catalog.applyUpdate(tenantName, change);
         return Futures.awaitResult(
                 notifyMembers(updated, CatalogReference.getDefaultInstance()), "publish the catalog");
     }
