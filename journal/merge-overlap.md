@@ -53,6 +53,9 @@ A merge of 250,000 sample delta rows ran in a heap of 96 MiB that also held its 
 Two smaller changes were not timed by themselves. Overlapped jobs of a lost executor skip the hold of 0.3 s. A new executor takes one short job at
 first: the longest `merge` of a run was 0.4 to 1 s, which we attribute to its class loading.
 
+`executor-removal.json` and `long-merge.json` passed once each, and `bench fairness` in 12 of 12 trials. Its jobs are all long, so shares between short and long
+jobs are checked only by `OverlapTest`, in virtual time.
+
 ## Wrong guesses
 
 - The first scaled copy kept all 24 shards and 8 slots, and cut jobs to under 10,000 rows. At 40 ms of store latency the old scheduler passed it twice,
