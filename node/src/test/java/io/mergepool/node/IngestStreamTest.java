@@ -3,6 +3,7 @@ package io.mergepool.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.Any;
 import io.mergepool.client.MergepoolClient;
@@ -78,7 +79,7 @@ class IngestStreamTest {
             for (int number = 1; number <= 30; number++) {
                 stream.sendBatch("", 1, Integer.toString(number));
             }
-            stream.batches.completed();
+            stream.endInput();
             gate.arrival().join();
             gate.release().complete(null);
             for (int number = 1; number <= 30; number++) {
@@ -225,10 +226,11 @@ class IngestStreamTest {
 
     private final class Stream implements AutoCloseable {
         final SyncPutListener results = new SyncPutListener();
-        final FlightClient.ClientStreamListener batches;
+        private final FlightClient.ClientStreamListener batches;
         private final BufferAllocator allocator = new RootAllocator();
         private final VectorSchemaRoot rows = createRows(allocator);
         private final FlightClient flightClient;
+        private boolean hasEndedInput;
 
         Stream() throws Exception {
             this(Map.of());
@@ -264,16 +266,22 @@ class IngestStreamTest {
             }
         }
 
+        void endInput() {
+            if (!hasEndedInput) {
+                hasEndedInput = true;
+                batches.completed();
+            }
+        }
+
         void finishCall() {
-            batches.completed();
+            endInput();
             batches.getResult();
         }
 
+        /** Waits for the end of the call, before which Arrow's thread may still hold the buffer of the last result. */
         @Override
         public void close() throws InterruptedException {
-            if (!results.isCancelled()) {
-                batches.error(new IllegalStateException("The test has ended"));
-            }
+            var _ = catchThrowable(this::finishCall);
             flightClient.close();
             results.close();
             rows.close();
