@@ -3,7 +3,7 @@
 ## Problem
 
 In a sale, a lookup cost its group 1.7 ms of CPU and a scan of 100 rows 5.7 ms. The target was 4,000 lookups a second and core, or 250 µs.
-**It is not reached.**
+**One node reaches it with 48 lookups in flight. A group of three does not.**
 
 The profile of a lookup was flat. Reading the row took about a tenth, no method of ours more than 0.5%, and the kernel's scheduler about a fifth. A lookup caused
 13 to 16 context switches: gRPC woke a request thread for the headers and again for the message, each message to a peer woke the thread of a
@@ -44,6 +44,14 @@ The newer build also has the commit log and the new key index.
 | Lookups, 48 in flight | 7 | 1,211 | 808 |
 | JDBC lookups, 9 in flight | 12 | 3,949 | 2,400 |
 | Scans, 4 in flight | 7 | 5,706 | 4,361 |
+| One node: lookups, 8 in flight | 7 | 481 | 325 |
+| One node: lookups, 48 in flight | 7 | 343 | 231 |
+| One node: scans, 4 in flight | 7 | 2,226 | 1,958 |
+
+With 48 in flight, the single node's windows ranged from 204 to 249 µs. The client shared its CPUs, and the rate stayed near 3,300 a second, against 3,600 for 0.3.0.
+
+`bench queries --scale 0.1` gave a mean ratio to DuckDB of 1.07, 1.16 and 1.17, alternately with 1.04, 1.16 and 1.07 for 0.3.0. Three earlier runs of 0.3.0 gave 1.14, 1.10 and 1.01. The ranges
+overlap, but do not exclude a loss of a few percent.
 
 Latency beside writes is undecided. The first two rows preceded the last two changes.
 
