@@ -242,6 +242,16 @@ final class PostgresProtocolTest {
     }
 
     @Test
+    void reportsConcurrentAlterationAsRetriable() throws Exception {
+        runSql(client, "INSERT INTO t VALUES (1, 0)");
+        client.setAutoCommit(false);
+        runSql(client, "UPDATE t SET v = v + 1 WHERE k = 1");
+        runSql(observer, "ALTER TABLE t ADD COLUMN extra INT");
+        assertState("40001", client::commit);
+        assertThat(runSql(client, "SELECT v FROM t")).isEqualTo("0");
+    }
+
+    @Test
     void commitsBatchAtomically() throws Exception {
         try (Statement batch = client.createStatement()) {
             batch.addBatch("INSERT INTO t VALUES (1, 1)");

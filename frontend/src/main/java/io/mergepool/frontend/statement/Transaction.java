@@ -3,7 +3,10 @@ package io.mergepool.frontend.statement;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import com.google.common.collect.Sets;
+import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ErrorReason;
+import io.mergepool.common.GrpcErrors;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.format.Column;
 import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.batch.RowBatch;
@@ -24,6 +27,7 @@ import io.mergepool.query.TableDefinition;
 import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.plan.TableStatistics;
 import io.mergepool.sql.plan.StatementPlan;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,7 +99,19 @@ public final class Transaction implements AutoCloseable {
             if (readSet.getPosition() != Long.MAX_VALUE) {
                 request.setReadSet(readSet);
             }
-            getChanges().commitChanges(null, request.build()).join();
+            try {
+                getChanges().commitChanges(null, request.build()).join();
+            } catch (RuntimeException cause) {
+                MergepoolException error = GrpcErrors.toMergepoolException(cause);
+                throw error.getReason() == ErrorReason.STALE_CATALOG
+                        ? new MergepoolException(
+                                ErrorCode.RETRY_LATER,
+                                ErrorReason.CONFLICT,
+                                String.valueOf(error.getMessage()),
+                                error,
+                                Duration.ZERO)
+                        : error;
+            }
         }
     }
 
