@@ -6,8 +6,8 @@ Found by developers, by reading, and by the promise check. Both cases end 25 hou
 once. The ledgers of that version have ids without a time, and a statement without a record must keep its old identity, or
 the repeat of one that 0.2.0 applied would apply twice.
 
-**Fix.** 0.2.0 never applied an `INSERT` that reads a table, a `TRUNCATE` or a `DROP PARTITION` without a record. If such a
-statement has none, it is new, and gets a new identity at once. This costs nothing.
+**Fix in 0.3.0.** 0.2.0 never applied an `INSERT` that reads a table, a `TRUNCATE` or a `DROP PARTITION` without a record, so such a
+statement without one got a new identity. Commit records have no such identity, so by the code this is open again for that `INSERT`.
 
 **Open.** 0.2.0 applied ingests, inserts of constants and many updates without a record. An id of a minute before the upgrade
 and one of a week before it are then the same bytes in the bucket, and taking both for new would break the promise for
@@ -17,6 +17,4 @@ repeats, which 0.2.0 gave. It gave none that an id expires.
 such a repeat cannot be told from a new batch of a producer that has restarted at 1. Acknowledging would drop the new batch,
 and applying would overwrite later rows by the repeat. Only the refusal loses nothing, so this stays open.
 
-**Test.** `UpdateExecutionTest.expiredIdOfFormatVersion2StartsNewInsertOfQuery` fails without the fix.
-`expiredIdOfFormatVersion2StartsNewUpdate` and `LedgerExpiryTest.acknowledgesRepeatOfEarlierBatchOfFormatVersion1` are
-expected failures.
+**Test.** `LedgerExpiryTest.acknowledgesRepeatOfEarlierBatchOfFormatVersion1` is an expected failure. The cases from 0.2.0 have no test.
