@@ -234,8 +234,8 @@ public final class StateHistory {
             latest = latestState;
         }
         long startOffset = states.getFirst().snapshotStart().getPosition().getByteOffset();
-        return latest.snapshotStart().getPosition().getByteOffset()
-                - startOffset
+        // A table edit starts a new change log. Searches for earlier snapshots may extend the former one beyond it.
+        return Math.max(0, latest.snapshotStart().getPosition().getByteOffset() - startOffset)
                 + latest.memoryRows()
                         .measureRemovedBytes(
                                 states.stream().map(ShardState::memoryRows).toList());
