@@ -14,6 +14,8 @@ import io.mergepool.storage.cache.InMemoryFileCache;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,6 +83,30 @@ class StateRetentionTest {
         }
         advanceTime(Duration.ZERO);
         assertThat(memory.getReservedBytes(MemoryUse.SNAPSHOT)).isZero();
+    }
+
+    @Test
+    void searchForStateBeforePartitionDropDoesNotLowerRetainedSize() {
+        ModelShard shard = new ModelShard(RandomTable.INTEGER_KEY, new SplittableRandom(1), OptionalInt.of(0));
+        shard.writeDeltaFile(IntStream.range(0, 20_000), false);
+        shard.installMerge(shard.mergeFiles(shard.liveFiles, _ -> true));
+        shard.cache.setLocalIndexes(_ -> false);
+        shard.writeDeltaFile(IntStream.range(0, 2_000), true);
+        shard.table.startHistory(0);
+        long lastSequence = shard.table.getNextSequence() - 1;
+        StateRetention shardRetention = new StateRetention(shard.table.getHistory(), memory, "tenant", () -> nowNanos);
+        try (StateHistory.Hold _ = shardRetention.holdState(0)) {
+            shard.dropPartitions(19_999, false);
+            shardRetention.addBoundaries(List.of(new StateHistory.Boundary(1, lastSequence)));
+            long bytesBeforeSearch = shard.table.getHistory().measureRetainedBytes();
+            try (ShardSnapshot snapshot = shard.table.acquireSnapshot(0)) {
+                assertThat(snapshot.getLiveRowCount()).isEqualTo(18_000);
+            }
+
+            shardRetention.handleTick();
+
+            assertThat(shard.table.getHistory().measureRetainedBytes()).isGreaterThanOrEqualTo(bytesBeforeSearch);
+        }
     }
 
     @Test
