@@ -9,7 +9,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.ProducerState;
+import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.ledger.RequestConfiguration;
@@ -118,6 +120,24 @@ class LedgerExpiryTest {
         script.putObject(name, content);
         acquireShardRepeatedly();
         assertThat(script.queryRows()).containsOnlyKeys(1L, 2L);
+    }
+
+    @Test
+    void idInShardLedgerDropsNoInsertThatReadsATable() {
+        script.createTable();
+        recordInShardLedger("nightly");
+        Map<ShardId, RowBatch> changes = Map.of(SHARD, script.createUpserts(1, 1));
+        simulator.waitForResult(new SimulatedStatement(
+                        script.cluster,
+                        script.owner,
+                        List.of(SHARD),
+                        /* mayInsertKeys= */ true,
+                        createRequestId("nightly", 1),
+                        (_, _, _) -> SimulatedStatement.createEvaluation(List.of(SHARD), changes))
+                .executeStatement(Duration.ZERO));
+        simulator.waitForResult(script.owner.host.awaitAcknowledgedWrites(List.of(SHARD)));
+
+        assertThat(script.queryRows()).containsOnlyKeys(1L);
     }
 
     /** Asks for the shard for 40 s, as the node's reconciler does. */

@@ -176,6 +176,17 @@ class StatementConflictTest {
         update.assertConflict();
     }
 
+    @DetectsRemoval(SafetyRule.EXPIRED_SNAPSHOT_CONFLICTS)
+    void refusesSnapshotBeforeALaterTombstoneCanExpire() {
+        script.upsertRows(0, 1, 2);
+        Evaluation update = evaluateAsOfSnapshot(createIncrement());
+        script.deleteRows(2);
+        script.simulator.advanceTime(Duration.ofHours(21));
+        update.assertConflict();
+        new Evaluation(update.statement).commitRecord();
+        assertThat(readValues()).isEqualTo(Map.of(1L, 11L));
+    }
+
     @DetectsRemoval(SafetyRule.EVICTED_ACCESS_CONFLICTS)
     void refusesSnapshotBeforeTheWindow() {
         script.createShard(OTHER_SHARD, "tenant");

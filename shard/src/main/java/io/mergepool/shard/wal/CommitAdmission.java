@@ -80,7 +80,7 @@ final class CommitAdmission {
         this.bulkCommits = new OpenBulkCommits(shards);
         long conflictBytes = Math.clamp(
                 term.host.configuration.backlogBound().maxBytes() / 16, MIN_CONFLICT_BYTES, MAX_CONFLICT_BYTES);
-        this.conflicts = new ConflictDetector(pipeline.getOpenSlot(), conflictBytes);
+        this.conflicts = new ConflictDetector(pipeline.getOpenSlot(), term.loop.getNanoTime(), conflictBytes);
         this.priorities = new StatementPriorities(term, conflictBytes);
         this.tombstoneHolds = new TombstoneHolds(shards, pipeline, priorities, bulkCommits);
         this.lastDemandId = term.number << DEMAND_NUMBER_BITS;
@@ -396,10 +396,14 @@ final class CommitAdmission {
 
     private void addEntries(PendingCommit commit, List<PendingCommit.Batch> batches, CreditPolicy.Claim claim) {
         ProducerState legacyRequest = CommitRecords.toProducerState(commit.record.getRequest());
+        // Earlier formats kept the outcome of an INSERT that reads a table in a statement record, which the sender has
+        // checked.
+        // Its id in a shard's ledger may have expired long ago, because format version 2 stored no time.
+        boolean mayBeLegacyRepeat = commit.record.hasRequest() && !commit.readSet.getMayInsertKeys();
         for (PendingCommit.Batch batch : batches) {
             StreamShard shard = requireNonNull(batch.shard);
             LogEntry.Builder builder = LogEntry.newBuilder();
-            if (commit.record.hasRequest() && !shard.hasNoLegacyRequests) {
+            if (mayBeLegacyRepeat && !shard.hasNoLegacyRequests) {
                 builder.setLegacyRequest(legacyRequest);
             }
 
@@ -516,6 +520,7 @@ final class CommitAdmission {
 
     void handleTick() {
         credits.handleTick();
+        conflicts.expireSnapshots(pipeline.getOpenSlot(), term.loop.getNanoTime());
         priorities.removeExpiredPriorities();
         releaseTombstoneHolds();
         for (PendingCommit commit : waitingCommits.listCommits()) {

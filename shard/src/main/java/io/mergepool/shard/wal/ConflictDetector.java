@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.ReadSet.BlindWriteRule;
 import io.mergepool.protocol.TableWrite;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -11,6 +12,9 @@ import java.util.List;
  * journal/statement-conflicts.md. Leader loop only.
  */
 final class ConflictDetector {
+    /** A snapshot lasts one to two periods, so no later tombstone reaches the minimum retention of a day before the commit. */
+    private static final Duration SNAPSHOT_PERIOD = Duration.ofHours(10);
+
     private final long firstSlot;
     // Separate, so that a feed's upserts evict nothing that a long statement needs.
     private final AccessWindow statementReads;
@@ -18,8 +22,13 @@ final class ConflictDetector {
     private final AccessWindow blindUpserts;
     private final AccessWindow blindDeletes;
 
+    private long periodStartNanos;
+    private long periodStartSlot;
+    private long previousPeriodStartSlot;
+
     /** @param firstSlot the first slot of the term */
-    ConflictDetector(long firstSlot, long maxBytes) {
+    ConflictDetector(long firstSlot, long nowNanos, long maxBytes) {
+        this.periodStartNanos = nowNanos;
         this.firstSlot = firstSlot;
         this.statementReads = new AccessWindow(maxBytes / 8);
         this.statementWrites = new AccessWindow(maxBytes / 8);
@@ -42,6 +51,14 @@ final class ConflictDetector {
         }
     }
 
+    void expireSnapshots(long openSlot, long nowNanos) {
+        if (nowNanos - periodStartNanos >= SNAPSHOT_PERIOD.toNanos()) {
+            previousPeriodStartSlot = periodStartSlot;
+            periodStartSlot = openSlot;
+            periodStartNanos = nowNanos;
+        }
+    }
+
     /** Records a change of any rows of a table, which conflicts with every statement that uses the table. */
     void recordTableChange(long tableId, long slot) {
         statementWrites.addAccess(slot, TableKeys.selectTable(tableId), 0);
@@ -58,6 +75,8 @@ final class ConflictDetector {
                 || (rule == BlindWriteRule.SKIP_UPSERTED_KEYS && areTombstonesHeld);
         boolean hasConflict =
                 (commit.readSet.getPosition() < firstSlot && SafetyRule.SNAPSHOT_BEFORE_TERM_CONFLICTS.isEnforced())
+                        || (commit.readSet.getPosition() < previousPeriodStartSlot
+                                && SafetyRule.EXPIRED_SNAPSHOT_CONFLICTS.isEnforced())
                         || (hasAccess(statementWrites, keys.reads(), commit)
                                 && SafetyRule.STATEMENT_WRITE_CONFLICTS_WITH_READ.isEnforced())
                         || (hasAccess(statementWrites, keys.writes(), commit)

@@ -182,14 +182,6 @@ public final class VersionFilter {
         if (isDeleted && (snapshot.getHasAllKeys() || !hasVersion[firstRow])) {
             return snapshot.getHasAllKeys() && SafetyRule.ROW_AS_OF_SNAPSHOT_SKIPS_DELETED_KEY.isEnforced();
         }
-        // The version of a key falls only if a tombstone expires, so the key was deleted and inserted again since the
-        // snapshot.
-        if (snapshot.getHasAllKeys()
-                && expiredSequence > snapshot.getSequence()
-                && sequences[firstRow] > snapshot.getSequence()
-                && versions[firstRow] < rowVersions[rowIndex]) {
-            return true;
-        }
         boolean isTie = columnIndex == NO_VERSION_COLUMN
                 || (versions[firstRow] == rowVersions[rowIndex] && tombstones[firstRow] == rows.isTombstone(rowIndex));
         return isTie

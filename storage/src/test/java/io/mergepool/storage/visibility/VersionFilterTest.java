@@ -10,7 +10,6 @@ import io.mergepool.format.parquet.BaseFiles;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.protocol.FileMetadata;
-import io.mergepool.protocol.StatementSnapshot;
 import io.mergepool.protocol.Versioning;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.ShardTable;
@@ -18,7 +17,6 @@ import io.mergepool.storage.cache.InMemoryFileCache;
 import io.mergepool.storage.scan.ColumnPageCache;
 import java.util.List;
 import java.util.OptionalInt;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 final class VersionFilterTest {
@@ -64,34 +62,13 @@ final class VersionFilterTest {
         }
     }
 
-    /** Both keys have version 9 in the snapshot. Key 2 is deleted at sequence 3, and gets version 2 after that has expired. */
-    @Test
-    void updateAsOfSnapshotSkipsKeyThatWasInsertedAgainAfterItsTombstoneExpired() {
-        InMemoryFileCache cache = new InMemoryFileCache();
-        FileMetadata file = cache.addFile(BaseFiles.write("base", SCHEMA, createRows(9, 2), new long[] {1, 5}));
-        StatementSnapshot.Builder snapshot = StatementSnapshot.newBuilder().setSequence(2);
-        try (ShardTable table = ShardTable.open(SCHEMA, List.of(file), cache)) {
-            assertThat(selectAcceptedRows(table, createRows(9, 9), snapshot.build()))
-                    .as("the higher version of an INSERT wins")
-                    .containsExactly(0, 1);
-            snapshot.setHasAllKeys(true);
-            assertThat(selectAcceptedRows(table, createRows(9, 9), snapshot.build()))
-                    .containsExactly(0);
-        }
-    }
-
-    private static int[] selectAcceptedRows(ShardTable table, RowBatch rows) {
-        return selectAcceptedRows(table, rows, null);
-    }
-
     /** Checks that a search of the single files gives the same result. */
-    private static int[] selectAcceptedRows(
-            ShardTable table, RowBatch rows, @Nullable StatementSnapshot statementSnapshot) {
+    private static int[] selectAcceptedRows(ShardTable table, RowBatch rows) {
         ColumnPageCache pageCache = new ColumnPageCache(MemoryManager.createUnlimited());
         try (ShardSnapshot snapshot = table.acquireSnapshot()) {
-            VersionFilter snapshotFilter = new VersionFilter(SCHEMA, rows, 4, statementSnapshot, pageCache);
+            VersionFilter snapshotFilter = new VersionFilter(SCHEMA, rows, 4, null, pageCache);
             snapshotFilter.searchSnapshot(snapshot);
-            VersionFilter fileFilter = new VersionFilter(SCHEMA, rows, 4, statementSnapshot, pageCache);
+            VersionFilter fileFilter = new VersionFilter(SCHEMA, rows, 4, null, pageCache);
             snapshot.fileSet.files.forEach(fileFilter::searchFile);
             int[] selection = snapshotFilter.selectAcceptedRows();
             assertThat(fileFilter.selectAcceptedRows()).isEqualTo(selection);
