@@ -51,3 +51,10 @@ A hold is not logged at the first conflict, because most feeds delete none of a 
   that merge between snapshot and commit found it.
 - Twenty concurrent increments of one row took 43 evaluations (simulated) with queries that randomly stall for up to 1.5 s, longer than
   a priority lasts. Without stalls they take fewer than 40.
+
+## Snapshots that outlast a tombstone
+
+A record that applies as of its snapshot went wrong if a feed deleted one of its keys, that tombstone expired, and the key returned with
+a lower or equal version. A first fix in the owner's filter covered lower versions only: an equal one cannot be told from a row that the
+statement's tombstone must reject. The leader now refuses snapshots after 10 to 20 hours, below the minimum retention of a day, and the
+filter's special case is deleted.

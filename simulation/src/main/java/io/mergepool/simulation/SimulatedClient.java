@@ -256,8 +256,7 @@ final class SimulatedClient implements Client {
         int divisor = simulator.drawBoolean(0.3) ? 1 : 8;
         int remainder = simulator.random.nextInt(divisor);
         reference.beginIncrement();
-        // As of its snapshot, a row of the ExpiryChecker would replace a lower version that follows an expired
-        // tombstone.
+        // The simulated retention is shorter than a snapshot may last, so statements skip the ExpiryChecker's rows.
         sendStatement(
                 requestId,
                 id -> id == ReferenceShard.COUNTER_ID

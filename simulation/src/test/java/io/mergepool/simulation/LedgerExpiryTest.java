@@ -126,6 +126,7 @@ class LedgerExpiryTest {
     void idInShardLedgerDropsNoInsertThatReadsATable() {
         script.createTable();
         recordInShardLedger("nightly");
+        script.restartOwner();
         Map<ShardId, RowBatch> changes = Map.of(SHARD, script.createUpserts(1, 1));
         simulator.waitForResult(new SimulatedStatement(
                         script.cluster,
