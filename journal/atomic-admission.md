@@ -2,7 +2,7 @@
 
 **Problem.** Each shard admitted its part of a batch alone: the leader logged the parts that had credit, and the others went through their owners. 40 of 40 batches that got `RETRY_LATER`, and 8 of 120 whose node was killed, stayed half applied.
 
-**Decision.** A batch is one commit record, which the leader logs whole in one slot. Where credit is missing, it asks the owner for a grant ([protocol](../docs/protocol.md#writes)).
+**Decision.** A batch is one commit record, which the leader logs whole in one slot. Where credit is missing, it asks the owner for a grant ([protocol](../docs/internals/protocol.md#writes)).
 
 ## Options
 
@@ -30,4 +30,4 @@ A record with credit costs one call and one slot, as before. One without costs a
 ## Open
 
 - A refusal covers one delivery of a call. If a transport delivered a call twice, one copy could be refused and the other logged. The gRPC stream does not.
-- A new leader can still acknowledge writes [after a rollback](bug-log-rollback-loses-later-writes.md) before an owner has reported its position.
+- A new leader can still acknowledge writes [after a rollback](bugs/log-rollback-loses-later-writes.md) before an owner has reported its position.

@@ -37,5 +37,5 @@ leaves between two samples.
 
 ## Removal
 
-Nodes now [reserve room for a takeover](bug-takeover-exceeds-backlog-bound.md), so the exception is gone, and `bench faults` has the
+Nodes now [reserve room for a takeover](bugs/takeover-exceeds-backlog-bound.md), so the exception is gone, and `bench faults` has the
 check of `bench run`.

@@ -13,7 +13,7 @@ The default is `DECIMAL(38, 18)`: it holds every 64-bit integer, and is what `CA
 
 The column has the flag `refuses_rounding`, and statements convert to it with `EXACT_CAST`. The flag is no part of `ColumnType`, whose equality selects kernels and encodings. Ingest and `load` round for no column, so they needed no change. Existing columns lack the flag and keep their type.
 
-`CAST(x AS DECIMAL)` had the same fault from the 19th digit on, and turned 1.5e-20 into 0. Text is now exact or refused. That rule would make `avg(x)::numeric` fail for most averages below 0.01, so a `DOUBLE` follows the [rule of quotients](bug-small-decimal-quotient.md).
+`CAST(x AS DECIMAL)` had the same fault from the 19th digit on, and turned 1.5e-20 into 0. Text is now exact or refused. That rule would make `avg(x)::numeric` fail for most averages below 0.01, so a `DOUBLE` follows the [rule of quotients](bugs/small-decimal-quotient.md).
 
 **Cost:** A value takes 16 bytes in memory instead of 8, and prints with 18 digits after the point. The checked casts run row by row. Speed was not measured.
 

@@ -180,7 +180,7 @@ None was kept. The gain is within the noise of a two-minute process, and an exec
 ## Results by series
 
 Ratios to the fastest peer, each the median of three to five alternating rounds;
-[docs/merge-speed.md](../docs/merge-speed.md) has the last series in full.
+[docs/internals/merge-speed.md](../docs/internals/merge-speed.md) has the last series in full.
 
 | Series | `deltas` | `runs` | `base` | `string-key` | `long-string` | `inventory` |
 |---|---|---|---|---|---|---|

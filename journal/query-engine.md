@@ -6,7 +6,7 @@ At d327972 the shards ran simple filters and aggregations on columns. Every othe
 the node that received the query. So predicates and aggregates existed twice, and a query's speed depended on which of the
 two it reached. Nothing bounded the memory or CPU of all queries together.
 
-[docs/query-engine.md](../docs/query-engine.md) describes the result. `ScanBenchmark` and `MergeOnReadBenchmark`, which
+[docs/internals/query-engine.md](../docs/internals/query-engine.md) describes the result. `ScanBenchmark` and `MergeOnReadBenchmark`, which
 [read-path.md](read-path.md) cites, were deleted with the old scan code and exist at d327972.
 
 ## Decisions

@@ -153,7 +153,7 @@ the whole scan is repeated instead. The gain was not measured by itself.
 
 ### The evaluation
 
-Pairs 0-9 at `e257eac` were the deciding evaluation, and passed. [docs/latency.md](../docs/latency.md) has all twenty. The
+Pairs 0-9 at `e257eac` were the deciding evaluation, and passed. [docs/internals/latency.md](../docs/internals/latency.md) has all twenty. The
 margin is small: five upper limits round to 1.09, and the aim of 1.05 is missed.
 
 | Condition | Write | Lookup | Range scan | Aggregate | Group-by |

@@ -22,7 +22,7 @@ client alternated between them in windows of 1 to 4 s. Unless two builds are nam
 
 | Change | Load | Windows each | Before, µs | After, µs | Context switches |
 |---|---|---|---|---|---|
-| All of [short queries](../docs/query-engine.md#short-queries) for `DoGet`; two builds | Lookups, 8 in flight | 4 | 1,229 | 860 | 13.5 to 4.3 |
+| All of [short queries](../docs/internals/query-engine.md#short-queries) for `DoGet`; two builds | Lookups, 8 in flight | 4 | 1,229 | 860 | 13.5 to 4.3 |
 | | Lookups, 48 in flight | 4 | 824 | 542 | 9.1 to 1.9 |
 | | Scans, 4 in flight | 4 | 4,068 | 3,937 | 29.5 to 22.8 |
 | Of that: planning and reading on network threads, with a connection for each thread | Lookups, 24 in flight | 8 | 910 | 620 | 7.9 to 2.2 |

@@ -1,6 +1,6 @@
 # What the simulation found, and whether it can find anything
 
-All figures are simulated. [docs/simulation.md](../docs/simulation.md) describes the method.
+All figures are simulated. [docs/internals/simulation.md](../docs/internals/simulation.md) describes the method.
 
 ## Bugs
 

@@ -1,6 +1,6 @@
 # Write path of the engine
 
-Problem: the work that keeps [queries independent of the backlog](read-path.md) runs for every written row. At 1.6M rows/s on 12 cores a row has 7.5 µs for everything, and the engine took 1.5-2.6 µs of it. Installs stalled a shard for a time proportional to its backlog, and the backlog took 215 bytes a row. [docs/node-memory.md](../docs/node-memory.md) describes the result.
+Problem: the work that keeps [queries independent of the backlog](read-path.md) runs for every written row. At 1.6M rows/s on 12 cores a row has 7.5 µs for everything, and the engine took 1.5-2.6 µs of it. Installs stalled a shard for a time proportional to its backlog, and the backlog took 215 bytes a row. [docs/internals/node-memory.md](../docs/internals/node-memory.md) describes the result.
 
 Figures are from shared AMD EPYC virtual machines, whose speed varied by up to 1.6x between runs.
 

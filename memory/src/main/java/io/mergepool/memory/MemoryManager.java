@@ -18,7 +18,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The owner of a storage node's memory; see docs/node-memory.md. Every buffer that input can grow reserves from it, for
+ * The owner of a storage node's memory; see docs/internals/node-memory.md. Every buffer that input can grow reserves from it, for
  * a tenant and a use. Caches shrink first; then the tenant that holds most is refused or cancelled. Thread-safe.
  */
 public final class MemoryManager {

@@ -44,7 +44,7 @@ class RetentionEnforcerTest {
 
     @Test
     @ExpectedFailure(
-            "Clocks that are all ahead when the nodes start look like downtime; see journal/bug-wrong-clock-drops-live-days.md")
+            "Clocks that are all ahead when the nodes start look like downtime; see journal/bugs/wrong-clock-drops-live-days.md")
     void ignoresClocksThatAreAllAheadAtStart() {
         long actualMillis = 1000;
         long wrongMillis = actualMillis + Duration.ofDays(20).toMillis();

@@ -28,7 +28,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** {@code bench isolation}; see docs/latency.md. */
+/** {@code bench isolation}; see docs/internals/latency.md. */
 @Command(
         name = "isolation",
         description = "Compares the p99 latency of a node near its backlog bound with that of a compacted node.",

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.apache.commons.math3.distribution.TDistribution;
 import org.apache.commons.math3.stat.descriptive.DescriptiveStatistics;
 
-/** The result of {@code bench isolation}; docs/latency.md defines the statistic. */
+/** The result of {@code bench isolation}; docs/internals/latency.md defines the statistic. */
 record IsolationReport(
         boolean passed,
         double worstP99RatioUpperLimit,

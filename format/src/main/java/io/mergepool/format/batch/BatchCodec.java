@@ -10,7 +10,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Converts a {@link RowBatch} to and from compact, self-describing bytes; docs/file-formats.md has the layout. The
+ * Converts a {@link RowBatch} to and from compact, self-describing bytes; docs/internals/file-formats.md has the layout. The
  * bytes carry no checksum: their container does.
  */
 public final class BatchCodec {

@@ -20,7 +20,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * One shard's upserts and tombstones in arrival order, with consecutive sequences; docs/file-formats.md has the layout.
+ * One shard's upserts and tombstones in arrival order, with consecutive sequences; docs/internals/file-formats.md has the layout.
  *
  * @param blocks the rows; the first row of the first block has {@code firstSequence}
  */

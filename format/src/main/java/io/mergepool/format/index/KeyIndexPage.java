@@ -2,7 +2,7 @@ package io.mergepool.format.index;
 
 /**
  * The location of the index of one page's keys: a filter, a header, the nodes of its groups, and their leaves.
- * docs/file-formats.md has the layout.
+ * docs/internals/file-formats.md has the layout.
  *
  * @param indexOffset the offset of the file's first page
  * @param filterBlockCount 0 if the page has no filter

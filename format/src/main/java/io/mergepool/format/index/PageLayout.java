@@ -1,6 +1,6 @@
 package io.mergepool.format.index;
 
-/** The constants of a key index page. docs/file-formats.md has the layout. */
+/** The constants of a key index page. docs/internals/file-formats.md has the layout. */
 final class PageLayout {
     /** The most words of a key that are packed. One more word holds its length. */
     static final int MAX_KEY_WORD_COUNT = 16;

@@ -18,7 +18,7 @@ import java.util.List;
 
 /**
  * What Parquet's own metadata lacks: the first key of each page, and checksums that also cover page headers and
- * the footer. Other readers never see these bytes. docs/file-formats.md has the layout.
+ * the footer. Other readers never see these bytes. docs/internals/file-formats.md has the layout.
  */
 final class FileIndex {
     /** "PAR1" */

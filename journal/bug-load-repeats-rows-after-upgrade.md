@@ -1,11 +1,0 @@
-# The rerun of a load by 0.2.0 stores its rows again
-
-**Found by:** a model developer, by reading, and confirmed with the command of 0.2.0.
-
-**How it showed:** 0.2.0 loaded 150,000 rows. A rerun by 0.3.0 with the same `--producer-id` stored them again, in file order, and so overwrote a later `UPDATE`. A file of one batch is still a repeat, so the rerun of a job does not restore the corrections in a later, small file.
-
-**Cause:** 0.3.0 sends several batches under [a derived id](bug-load-edited-rerun-keeps-earlier-row.md), and 0.2.0 under the flag's value. The batch boundaries differ too.
-
-**Attempt:** [A marker id](bug-load-marker-applies-rerun-twice.md) let one file keep the flag's value, and was unsound. 0.2.0 recorded no hash of a whole file, and an ingest's response does not say whether it was a repeat. The upgrade steps say not to rerun such a load.
-
-**Test:** `UserCommandsTest.recognizesRepeatOfLoadByPreviousRelease` and `recognizesRepeatOfWideRowsFromPreviousRelease`, marked `@ExpectedFailure`.
