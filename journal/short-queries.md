@@ -78,8 +78,8 @@ Within one set of processes, lookups on network threads had 2.6 / 9.1 ms against
 
 ## Risk
 
-Whether a read blocks is a prediction. A block that is evicted between the check and the read, or found damaged, is fetched while the network thread waits. A page that the kernel has
-dropped is read from the disk.
+Whether a read blocks was at first only a prediction, so a block that was evicted after the check, or found damaged, was fetched while the network thread waited. A lookup now
+reads its rows before its plan runs, inside `NonBlockingReads`, where each wait of the storage layer abandons the read. A page that the kernel has dropped is still read from the local disk.
 
 ## What remains
 

@@ -8,4 +8,6 @@ Found by a model developer, in one failure of `GracefulStopTest.letsOpenScanFini
 
 **Reproduction.** `LingeringCloseTest` stops a gRPC client's network thread at the first message of a 60 kB response, and lets it continue after the server has ended the call. Without the fix it fails with the same message.
 
-**Fix.** `LingeringClose`: once the listener is closed, a connection only shuts down its output, and discards its input until the client closes it. The grace period still bounds the stop. The cost is that a client which never reads its socket holds the stop for that whole period. The node's shards have moved by then.
+**Fix.** `LingeringClose`: once the listener is closed, a connection only shuts down its output, and discards its input until the client closes it. The grace period still bounds the stop. 
+
+**Frozen clients.** At first, any client that did not read its socket held the stop for the whole period. A timeout alone cannot tell it from the slow reader above. So the server sends a PING when a connection has no open call and over 16 KiB of unconfirmed output. A stopping server closes a connection that is silent for a second, has no open call, and has at most that much unconfirmed.

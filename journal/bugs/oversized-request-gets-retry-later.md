@@ -8,17 +8,16 @@
 **Cause:** A refusal is final only if one reservation exceeds two thirds of an empty pool. No pool is empty, because the process reserves fixed amounts of both.
 A request also has several heap reservations, which together take about four times the size of its message.
 
-**Open.** Two fixes were examined, and neither was built:
+**Fix.** The reservations of one call share a counter for each pool. A refusal is final if that sum exceeds two thirds of what the process and the
+metadata leave. The test runs only after a refusal, so it rejects nothing that fits. The check of allocated direct memory now also
+treats a pool as idle if it holds only this request and the fixed amount.
 
-| Fix | Problem |
+| Other option | Problem |
 |---|---|
 | Subtract the fixed amounts from a reservation's limit | It leaves the range of 14 to 17 MiB, where only the sum of the reservations is too large |
-| Limit the sum of a request's reservations | The sum includes messages that have arrived early, and the available share depends on the metadata of open shards. An attempt could pass and its repeat fail |
+| A fixed limit on the size of a message | Dictionaries and NULLs make the decoded size unrelated to it |
 
-Both also give a final error before the rows reach their shards, which alone recognize a repeat. A final error states that the request changed nothing, but a
-larger node of the group may have applied an earlier attempt, and would complete it after a `RETRY_LATER`. According to the code, the existing limit of one
-reservation has that flaw too if nodes differ in size.
+**Limit.** The error precedes the log, which alone recognizes a repeat. So it does not cover an earlier attempt with an unknown outcome,
+which a larger node may have applied. The former limit of one reservation had the same flaw. The Java client reports that case as `UNAVAILABLE`.
 
-**Workaround:** Send smaller requests, or give the node more memory.
-
-**Test:** `CallMemoryTest.givesNoRetryLaterForMessageThatIdleNodeCannotHold`, an expected failure.
+**Test:** `CallMemoryTest.givesNoRetryLaterForMessageThatIdleNodeCannotHold`, which failed without the fix.

@@ -83,10 +83,15 @@ final class ConnectionLimiter extends ServerTransportFilter implements ServerInt
         if (waitingConnections.size() > MAX_WAITING_CONNECTION_COUNT) {
             closeConnection(waitingConnections.getFirst());
         }
-        connection.channel.pipeline().addFirst(new LingeringClose());
+        ClientPinger pinger = ClientPinger.attachPinger(CONTEXT.get());
+        connection
+                .channel
+                .pipeline()
+                .addFirst(new LingeringClose(
+                        ((Http2ConnectionHandler) CONTEXT.get().handler()).connection(), pinger));
         return attributes.toBuilder()
                 .set(CONNECTION_KEY, connection)
-                .set(ClientPinger.KEY, ClientPinger.attachPinger(CONTEXT.get()))
+                .set(ClientPinger.KEY, pinger)
                 .build();
     }
 

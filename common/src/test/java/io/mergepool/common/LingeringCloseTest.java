@@ -17,12 +17,18 @@ import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.TenantToken;
 import io.mergepool.protocol.TenantUpdate;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 @Timeout(60)
@@ -99,7 +105,7 @@ class LingeringCloseTest {
                 call.sendMessage(MESSAGE);
             }
             call.close(Status.OK, new Metadata());
-            var _ = server.awaitTermination(500, TimeUnit.MILLISECONDS);
+            var _ = server.awaitTermination(3, TimeUnit.SECONDS);
             readPermission.complete(null);
 
             assertThat(status.get()).matches(Status::isOk);
@@ -109,6 +115,57 @@ class LingeringCloseTest {
             readPermission.complete(null);
             channel.shutdownNow();
             server.shutdownNow();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, MESSAGE_COUNT})
+    void stoppingServerDoesNotWaitForFrozenClientThatHasReadItsResponse(int messageCount) throws Exception {
+        CompletableFuture<ClientPinger> pinger = new CompletableFuture<>();
+        Server server = GrpcServers.createBuilder(
+                        CommandLine.populateCommand(new ListenerOptions()), TlsSettings.DISABLED)
+                .addService(ServerServiceDefinition.builder(AdminServiceGrpc.SERVICE_NAME)
+                        .addMethod(METHOD, (call, _) -> {
+                            pinger.complete(ClientPinger.findPinger(call).orElseThrow());
+                            call.sendHeaders(new Metadata());
+                            for (int index = 0; index < messageCount; index++) {
+                                call.sendMessage(MESSAGE);
+                            }
+                            call.close(Status.OK, new Metadata());
+                            return new ServerCall.Listener<>() {};
+                        })
+                        .build())
+                .build()
+                .start();
+        EventLoopGroup clientThread = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+        ManagedChannel channel = NettyChannelBuilder.forAddress("127.0.0.1", server.getPort())
+                .usePlaintext()
+                .channelType(NioSocketChannel.class)
+                .eventLoopGroup(clientThread)
+                .build();
+        CompletableFuture<Void> resumption = new CompletableFuture<>();
+        try {
+            readPermission.complete(null);
+            startCall(channel);
+            assertThat(status.get()).matches(Status::isOk);
+            // After two round trips, the client has acknowledged the PING that followed the response.
+            pinger.get().sendPing().get();
+            pinger.get().sendPing().get();
+            CompletableFuture<Void> freeze = new CompletableFuture<>();
+            clientThread.execute(() -> {
+                freeze.complete(null);
+                resumption.join();
+            });
+            freeze.get();
+
+            server.shutdown();
+
+            assertThat(server.awaitTermination(25, TimeUnit.SECONDS)).isTrue();
+        } finally {
+            resumption.complete(null);
+            channel.shutdownNow();
+            server.shutdownNow();
+            var _ = clientThread.shutdownGracefully();
         }
     }
 }

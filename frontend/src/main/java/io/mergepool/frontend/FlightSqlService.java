@@ -72,7 +72,7 @@ public final class FlightSqlService implements BindableService, AutoCloseable {
                 CallAuthenticator.getAccess().getWarehouse(),
                 queries,
                 limits,
-                memory.withCancellationHandler(CallMemory.getCancellation()::complete),
+                CallMemory.getHandlerMemory(),
                 tenantName,
                 cancellationCheck);
     }

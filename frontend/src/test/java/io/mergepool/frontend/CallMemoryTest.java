@@ -8,7 +8,6 @@ import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.query.SqlLimits;
-import io.mergepool.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -122,7 +121,6 @@ class CallMemoryTest {
     }
 
     @Test
-    @ExpectedFailure("A reservation's limit ignores the process's fixed memory and the request's other reservations")
     void givesNoRetryLaterForMessageThatIdleNodeCannotHold() {
         try (MemoryReservation processMemory = memory.createReservation(MemoryManager.NO_TENANT, MemoryUse.METADATA)) {
             processMemory.forceReserveBytes(100 * MIB);

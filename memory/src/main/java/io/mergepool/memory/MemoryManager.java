@@ -6,11 +6,14 @@ import io.mergepool.common.MergepoolException;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongConsumer;
@@ -51,6 +54,10 @@ public final class MemoryManager {
     private final HeapHeadroom headroom;
     private final Executor arbitrationExecutor;
     private final @Nullable Consumer<MergepoolException> cancellationHandler;
+
+    /** The bytes of this view's reservations, by pool. Empty unless this is the view of a request. */
+    private final Map<MemoryPool, AtomicLong> requestBytesByPool;
+
     private final AtomicBoolean isArbitrationRequested = new AtomicBoolean();
 
     /** @param arbitrationExecutor resizes caches and calls cancellation handlers */
@@ -81,9 +88,10 @@ public final class MemoryManager {
         this.arbitrationExecutor = arbitrationExecutor;
         this.caches = new CopyOnWriteArrayList<>();
         this.cancellationHandler = null;
+        this.requestBytesByPool = Map.of();
     }
 
-    private MemoryManager(MemoryManager original, Consumer<MergepoolException> cancellationHandler) {
+    private MemoryManager(MemoryManager original, @Nullable Consumer<MergepoolException> cancellationHandler) {
         this.measureHeapUsage = original.measureHeapUsage;
         this.headroom = original.headroom;
         this.heap = original.heap;
@@ -91,9 +99,17 @@ public final class MemoryManager {
         this.arbitrationExecutor = original.arbitrationExecutor;
         this.caches = original.caches;
         this.cancellationHandler = cancellationHandler;
+        this.requestBytesByPool = original.requestBytesByPool.isEmpty()
+                ? Map.of(heap, new AtomicLong(), direct, new AtomicLong())
+                : original.requestBytesByPool;
     }
 
-    /** Returns a view for one request, whose reservations all start with {@code handler} as their cancellation handler. */
+    /** Returns a view whose reservations belong to one request, which fails finally if their sum can never fit. */
+    public MemoryManager createRequestView() {
+        return new MemoryManager(this, cancellationHandler);
+    }
+
+    /** Like {@link #createRequestView}, and each reservation starts with {@code handler} as its cancellation handler. A view of a view is of the same request. */
     public MemoryManager withCancellationHandler(Consumer<MergepoolException> handler) {
         return new MemoryManager(this, handler);
     }
@@ -149,7 +165,12 @@ public final class MemoryManager {
     public MemoryReservation createReservation(String tenantName, MemoryUse use, long limitBytes) {
         MemoryPool pool = getPool(use);
         MemoryReservation reservation = new MemoryReservation(
-                pool, pool.getTenant(tenantName), use, Math.min(limitBytes, pool.getMaxShareBytes()), null);
+                pool,
+                pool.getTenant(tenantName),
+                use,
+                Math.min(limitBytes, pool.getMaxShareBytes()),
+                Objects.requireNonNullElseGet(requestBytesByPool.get(pool), AtomicLong::new),
+                null);
         if (cancellationHandler != null) {
             reservation.setCancellationHandler(cancellationHandler);
         }

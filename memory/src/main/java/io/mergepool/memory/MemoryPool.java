@@ -81,17 +81,46 @@ final class MemoryPool {
         return capacityBytes / (SHARE_TO_FREE_RATIO + 1) * SHARE_TO_FREE_RATIO;
     }
 
-    /** Adds {@code sizeBytes} unless that would take the tenant above its share. */
-    boolean tryAddBytes(TenantMemory tenant, MemoryUse use, long sizeBytes) {
+    /** Returns the bytes that no wait frees: those of the process, of schemas, and of open shards and files. */
+    private long sumPermanentBytes() {
+        return getTenant(MemoryManager.NO_TENANT).getBytes(MemoryUse.NETWORK)
+                + tenants.values().stream()
+                        .mapToLong(tenant -> tenant.getBytes(MemoryUse.METADATA))
+                        .sum();
+    }
+
+    /** Throws QUERY_LIMIT_EXCEEDED if a refused request of {@code requestBytes} would also be refused by an idle node. */
+    void checkRequestCanFit(long requestBytes) {
+        // The margin of one step covers rounding, and the small reservations that even an idle node has.
+        long idleShareBytes =
+                (capacityBytes - sumPermanentBytes() - stepBytes) / (SHARE_TO_FREE_RATIO + 1) * SHARE_TO_FREE_RATIO;
+        // Metadata leaves less than this only after a takeover, until the shards have moved again.
+        long limitBytes = Math.max(idleShareBytes, capacityBytes / MIN_FREE_DIVISOR);
+        if (requestBytes > limitBytes) {
+            throw new MergepoolException(
+                    ErrorCode.QUERY_LIMIT_EXCEEDED,
+                    "The request needs at least %d bytes of the storage node's %s memory, which has %d for one request. Split the request, or give the node more memory"
+                            .formatted(requestBytes, name, limitBytes));
+        }
+    }
+
+    /** Returns whether the allocated memory leaves room for {@code sizeBytes} more, of a request that holds {@code requestBytes}. */
+    private boolean hasMeasuredRoom(long sizeBytes, long minFreeBytes, long requestBytes) {
+        long freeBytes = measureFreeBytes.getAsLong() - sizeBytes;
+        // What an otherwise idle pool has allocated is cached buffers, which no wait frees.
+        return freeBytes >= minFreeBytes
+                || (freeBytes >= capacityBytes / MIN_FREE_DIVISOR
+                        && reservedBytes.get() - requestBytes - sumPermanentBytes() <= stepBytes);
+    }
+
+    /** Adds {@code sizeBytes} to a request that holds {@code requestBytes}, unless that would take the tenant above its share. */
+    boolean tryAddBytes(TenantMemory tenant, MemoryUse use, long sizeBytes, long requestBytes) {
         while (true) {
             long currentBytes = reservedBytes.get();
             long shareBytes = tenant.getShareBytes() + sizeBytes;
             long minFreeBytes = Math.ceilDiv(shareBytes, SHARE_TO_FREE_RATIO);
-            // What an idle pool has allocated is cached buffers, which no wait frees.
-            long minMeasuredFreeBytes =
-                    currentBytes <= stepBytes ? Math.min(minFreeBytes, capacityBytes / MIN_FREE_DIVISOR) : minFreeBytes;
             boolean isWithinShare = capacityBytes - currentBytes - sizeBytes >= minFreeBytes
-                    && measureFreeBytes.getAsLong() - sizeBytes >= minMeasuredFreeBytes;
+                    && hasMeasuredRoom(sizeBytes, minFreeBytes, requestBytes);
             // Bytes that cannot be refused may fill the pool. Small requests then use the memory outside it.
             boolean isSmall = shareBytes <= stepBytes / 4
                     && currentBytes + sizeBytes <= capacityBytes + capacityBytes / OVERCOMMIT_DIVISOR;

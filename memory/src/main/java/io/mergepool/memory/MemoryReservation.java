@@ -2,6 +2,7 @@ package io.mergepool.memory;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,10 @@ public final class MemoryReservation implements AutoCloseable {
     private final TenantMemory tenant;
     private final MemoryUse use;
     private final long limitBytes;
+
+    /** The bytes that the pool has granted to all reservations of the same request. */
+    private final AtomicLong requestBytes;
+
     private final @Nullable MemoryReservation parent;
 
     /** Its monitor guards every change of this reservation. */
@@ -32,24 +37,30 @@ public final class MemoryReservation implements AutoCloseable {
     private volatile @Nullable MergepoolException cancellationError;
 
     MemoryReservation(
-            MemoryPool pool, TenantMemory tenant, MemoryUse use, long limitBytes, @Nullable MemoryReservation parent) {
+            MemoryPool pool,
+            TenantMemory tenant,
+            MemoryUse use,
+            long limitBytes,
+            AtomicLong requestBytes,
+            @Nullable MemoryReservation parent) {
         this.pool = pool;
         this.tenant = tenant;
         this.use = use;
         this.limitBytes = limitBytes;
+        this.requestBytes = requestBytes;
         this.parent = parent;
         this.root = parent == null ? this : parent.root;
     }
 
     /** Returns a reservation whose bytes also count as this one's, and that can be closed earlier. */
     public MemoryReservation createChild() {
-        return new MemoryReservation(pool, tenant, use, limitBytes, this);
+        return new MemoryReservation(pool, tenant, use, limitBytes, requestBytes, this);
     }
 
     /**
      * Reserves {@code sizeBytes} more, or nothing if it throws.
      *
-     * @throws MergepoolException QUERY_LIMIT_EXCEEDED above the reservation's limit; RETRY_LATER if the tenant is at its
+     * @throws MergepoolException QUERY_LIMIT_EXCEEDED above the reservation's limit, or if no wait can make its request fit; RETRY_LATER if the tenant is at its
      *     share or the reservation is cancelled
      */
     public void reserveBytes(long sizeBytes) {
@@ -63,6 +74,9 @@ public final class MemoryReservation implements AutoCloseable {
                     "The request exceeded its memory limit of %d bytes: it holds %d and needs %d more"
                             .formatted(limitBytes, root.usedBytes, sizeBytes));
         }
+        if (use.countsTowardShare) {
+            pool.checkRequestCanFit(requestBytes.get() + sizeBytes);
+        }
         throw pool.recordRefusal(tenant, sizeBytes);
     }
 
@@ -74,10 +88,11 @@ public final class MemoryReservation implements AutoCloseable {
             }
             long missingBytes = isOpen() ? roundUp(root.usedBytes + sizeBytes) - root.grantedBytes : 0;
             if (missingBytes > 0) {
-                if (!pool.tryAddBytes(tenant, use, missingBytes)) {
+                if (!pool.tryAddBytes(tenant, use, missingBytes, requestBytes.get())) {
                     return false;
                 }
                 root.grantedBytes += missingBytes;
+                requestBytes.addAndGet(missingBytes);
             }
             addBytes(sizeBytes);
         }
@@ -129,6 +144,7 @@ public final class MemoryReservation implements AutoCloseable {
         long grantChangeBytes = roundUp(root.usedBytes) - root.grantedBytes;
         if (grantChangeBytes != 0) {
             root.grantedBytes += grantChangeBytes;
+            requestBytes.addAndGet(grantChangeBytes);
             pool.addBytes(tenant, use, grantChangeBytes);
         }
     }

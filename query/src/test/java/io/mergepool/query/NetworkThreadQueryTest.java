@@ -12,12 +12,14 @@ import io.mergepool.query.expression.Expressions;
 import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.plan.SortKey;
+import io.mergepool.storage.cache.NonBlockingReads;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -101,6 +103,30 @@ class NetworkThreadQueryTest {
         }
 
         assertThat(readThreadKinds).containsExactly(hasResidentFiles);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 5})
+    void continuesOnOtherThreadIfBlockIsEvictedDuringLookup(int evictionInterval) {
+        AtomicInteger readCount = new AtomicInteger();
+        group.getShards(table)
+                .forEach(shard -> shard.readListener = () -> {
+                    if (readCount.incrementAndGet() % evictionInterval == 0) {
+                        // The block cache does this before it waits for a download.
+                        NonBlockingReads.checkMayBlock();
+                        readThreadKinds.add(
+                                group.members.getFirst().findNetworkThread().isPresent());
+                    }
+                });
+
+        for (Object[] row : group.getRows(table).subList(0, 30)) {
+            for (int nodeIndex = 0; nodeIndex < NODE_COUNT; nodeIndex++) {
+                assertThat(runQuery(nodeIndex, createLookup(row), EngineGroup.OPTIONS))
+                        .containsExactly(new Object[][] {row});
+            }
+        }
+
+        assertThat(readThreadKinds).containsExactly(false);
     }
 
     @ParameterizedTest

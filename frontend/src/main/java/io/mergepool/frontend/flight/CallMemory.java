@@ -52,7 +52,8 @@ public final class CallMemory extends ServerStreamTracer {
 
     private static final Context.Key<CallMemory> KEY = Context.key("mergepool.call.memory");
 
-    private record Reservations(ServerCall<?, ?> call, MemoryReservation heap, MemoryReservation direct) {}
+    private record Reservations(
+            ServerCall<?, ?> call, MemoryManager request, MemoryReservation heap, MemoryReservation direct) {}
 
     /** The wire sizes of the complete messages that have not reached the handler. */
     private final Queue<Long> completeMessageBytes = new ArrayDeque<>(2);
@@ -72,8 +73,18 @@ public final class CallMemory extends ServerStreamTracer {
     private volatile @Nullable MergepoolException refusal;
 
     /** Completes if the memory manager cancels a reservation of the call that this thread is handling. */
-    public static CompletableFuture<MergepoolException> getCancellation() {
+    static CompletableFuture<MergepoolException> getCancellation() {
         return KEY.get().cancellation;
+    }
+
+    /** Returns the view from which the handler of this thread's call reserves. */
+    public static MemoryManager getHandlerMemory() {
+        CallMemory memory = KEY.get();
+        synchronized (memory) {
+            return Objects.requireNonNull(memory.reservations)
+                    .request
+                    .withCancellationHandler(memory.cancellation::complete);
+        }
     }
 
     /** Reserves heap until the end of the call that this thread is handling, or ends the call and throws. */
@@ -121,10 +132,12 @@ public final class CallMemory extends ServerStreamTracer {
             ServerCall<Q, R> call,
             Metadata headers,
             ServerCallHandler<Q, R> next) {
+        MemoryManager request = memory.createRequestView();
         Reservations reservations = new Reservations(
                 call,
-                memory.createReservation(tenantName, MemoryUse.INGEST),
-                memory.createReservation(tenantName, MemoryUse.NETWORK));
+                request,
+                request.createReservation(tenantName, MemoryUse.INGEST),
+                request.createReservation(tenantName, MemoryUse.NETWORK));
         return KEY.get().startCall(reservations, call, headers, next);
     }
 

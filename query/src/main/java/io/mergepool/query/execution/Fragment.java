@@ -1,13 +1,15 @@
 package io.mergepool.query.execution;
 
 import com.google.common.collect.Collections2;
-import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ErrorReason;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatches;
 import io.mergepool.protocol.PlanFragment;
 import io.mergepool.protocol.QueryEnd;
 import io.mergepool.protocol.QueryMessage;
+import io.mergepool.protocol.ScanRequest;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.exchange.Exchanges;
@@ -37,6 +39,7 @@ final class Fragment {
     private final List<List<ShardId>> shardsOfNodes;
 
     private volatile boolean hasRunPlan;
+    private Optional<List<RowBatch>> lookupRows = Optional.empty();
 
     Fragment(
             PlanFragment message,
@@ -57,6 +60,7 @@ final class Fragment {
         tasks.addCloseAction(() -> {
             mailboxes.discardContents();
             read.closeRead();
+            lookupRows = Optional.empty();
         });
     }
 
@@ -77,15 +81,22 @@ final class Fragment {
                 .size();
     }
 
-    /** Returns whether this node has its snapshots for the lookup {@code plan}, and reads their rows without blocking. */
-    boolean hasResidentRows(PlanNode plan) {
-        List<ByteString> keys = scanPlans
-                .getPlan(ScanPlans.listScans(plan).getFirst())
-                .request()
-                .getKeysList();
-        return read.findSnapshots()
-                .filter(snapshots -> ResidentKeys.areResident(snapshots, keys))
-                .isPresent();
+    /** Reads this node's rows of the lookup {@code plan} without blocking. If it succeeds, {@link #runPlan} reads no storage. */
+    boolean tryReadLookupRows(PlanNode plan) {
+        PlanNode.Scan scan = ScanPlans.listScans(plan).getFirst();
+        ScanRequest request = scanPlans.getPlan(scan).request().toBuilder()
+                .addAllColumnIndexes(scan.columnIndexes())
+                .build();
+        lookupRows = read.findSnapshots().flatMap(snapshots -> ResidentKeys.tryReadRows(snapshots, request));
+        lookupRows.ifPresent(rows -> tasks.getMemory()
+                .reserveBytes(
+                        rows.stream().mapToLong(RowBatches::estimateSizeBytes).sum()));
+        return lookupRows.isPresent();
+    }
+
+    /** Returns the rows of the plan's only scan, if {@link #tryReadLookupRows} has read them. */
+    Optional<List<RowBatch>> findLookupRows() {
+        return lookupRows;
     }
 
     /** Runs {@code plan} from inside the task group, after {@link FragmentRead#startRead}. The coordinator gets all its rows. */

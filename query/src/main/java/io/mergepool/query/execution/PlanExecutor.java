@@ -62,7 +62,11 @@ final class PlanExecutor {
         return switch (node) {
             case PlanNode.Scan scan -> {
                 TableScan tableScan = createScan(scan, filters, consumerDepth > 0);
-                yield createRelation(tableScan, tableScan.createPipeline());
+                yield createRelation(
+                        tableScan,
+                        fragment.findLookupRows()
+                                .map(rows -> Pipeline.fromBatches(scan.getColumnTypes(), rows, 1))
+                                .orElseGet(tableScan::createPipeline));
             }
             case PlanNode.Values values ->
                 Relation.createOnCoordinator(Pipeline.fromBatches(

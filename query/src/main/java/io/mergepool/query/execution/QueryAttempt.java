@@ -121,7 +121,7 @@ final class QueryAttempt implements StartedQuery {
             return null;
         }
         try {
-            return tasks.<@Nullable BatchIterator>callInside(() -> fragment.hasResidentRows(plan) ? runPlan() : null);
+            return tasks.<@Nullable BatchIterator>callInside(() -> fragment.tryReadLookupRows(plan) ? runPlan() : null);
         } catch (MergepoolException _) {
             // The task group keeps the error for awaitResult.
             return null;

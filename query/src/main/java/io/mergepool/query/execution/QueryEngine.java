@@ -406,7 +406,7 @@ public final class QueryEngine implements AutoCloseable {
                     fragment.tasks
                             .getMemory()
                             .reserveBytes(PlanCost.measurePlan(plan).estimateHeapBytes());
-                    if (networkThread.isEmpty() || fragment.hasResidentRows(plan)) {
+                    if (networkThread.isEmpty() || fragment.tryReadLookupRows(plan)) {
                         fragment.sendResult(plan);
                     } else {
                         fragment.runAfter(

@@ -292,6 +292,7 @@ final class BlockFetcher {
     /** Waits for {@code future}, and throws its MergepoolException with the caller's stack. */
     @CanIgnoreReturnValue
     static <T> T awaitResult(CompletableFuture<T> future) {
+        NonBlockingReads.checkMayBlock();
         try {
             return future.join();
         } catch (CompletionException e) {

@@ -52,6 +52,7 @@ public final class ConcurrencyLimit {
 
     /** Blocks in a way that lets a ForkJoinPool replace the thread meanwhile. */
     private boolean tryAcquirePermit(long timeoutNanos) {
+        NonBlockingReads.checkMayBlock();
         var blocker = new ForkJoinPool.ManagedBlocker() {
             boolean isAcquired = !permits.hasQueuedThreads() && permits.tryAcquire();
 

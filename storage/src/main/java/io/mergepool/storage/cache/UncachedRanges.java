@@ -97,6 +97,9 @@ final class UncachedRanges {
     /** Copies bytes of a file, or returns false if no range has them. Waits for a download in flight. */
     boolean tryRead(BlockCacheFile file, long position, byte[] target, int offset, int length) {
         Range range = findRange(file, position, length);
+        if (range != null && !range.data.isDone()) {
+            NonBlockingReads.checkMayBlock();
+        }
         if (range == null || range.data.join().length < range.length) {
             return false;
         }

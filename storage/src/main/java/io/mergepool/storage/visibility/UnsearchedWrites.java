@@ -3,6 +3,7 @@ package io.mergepool.storage.visibility;
 import static java.util.Objects.requireNonNull;
 
 import io.mergepool.format.vector.BytesVector;
+import io.mergepool.storage.cache.NonBlockingReads;
 import io.mergepool.storage.file.SortedRun;
 import io.mergepool.storage.index.KeyResolver;
 import io.mergepool.storage.memtable.MemoryRun;
@@ -110,6 +111,7 @@ public final class UnsearchedWrites {
     /** Hides the rows that the writes up to lastSequence supersede, or leaves their pages unresolved. */
     public void searchWrites(long lastSequence) {
         while (hasWriteUpTo(lastSequence)) {
+            NonBlockingReads.checkMayBlock();
             synchronized (searchLock) {
                 if (hasWriteUpTo(lastSequence)) {
                     searchOldestWrites();

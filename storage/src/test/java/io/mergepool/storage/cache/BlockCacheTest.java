@@ -44,6 +44,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -562,5 +563,35 @@ final class BlockCacheTest {
             ReferenceScan.verifyResult(
                     Scans.scan(List.of(table.acquireSnapshot()), request), schema, request, shard.expectedRows);
         }
+    }
+
+    @Test
+    @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void nonBlockingReadWaitsNeitherForDownloadNorForEvictionOfDamagedFile() {
+        FileMetadata file = storeFile("a", 2, 1);
+        CachedFile source = cache.openFile(file);
+        Supplier<Boolean> read = () -> {
+            verifyRange(file, source, 0, 100);
+            return true;
+        };
+        verifyRange(file, source, 0, 100);
+        awaitWriter();
+        assertThat(NonBlockingReads.tryRead(read)).isPresent();
+
+        CompletableFuture<Void> delay = new CompletableFuture<>();
+        responseDelays.put("a", delay);
+        writer.submitTask(delay::join);
+        assertThat(NonBlockingReads.tryRead(() -> {
+                    cache.invalidateFile(file);
+                    return true;
+                }))
+                .isEmpty();
+        responseDelays.put("a", new CompletableFuture<>());
+        delay.complete(null);
+        awaitWriter();
+
+        assertThat(NonBlockingReads.tryRead(read)).isEmpty();
+        responseDelays.get("a").complete(null);
+        verifyRange(file, source, 0, 100);
     }
 }
