@@ -1,19 +1,43 @@
 package io.mergepool.cli;
 
+import com.google.common.primitives.Ints;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.ExecutorReference;
 import io.mergepool.protocol.PoolAdminServiceGrpc;
 import io.mergepool.protocol.PoolCap;
+import io.mergepool.protocol.PoolRecordServiceGrpc;
+import io.mergepool.protocol.PoolReservation;
 import io.mergepool.protocol.PoolStatus;
+import io.mergepool.protocol.ReservationReference;
+import io.mergepool.protocol.TenantUsage;
+import io.mergepool.protocol.UsageQuery;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(name = "pool", description = "Shows and resizes the executor pool. --address names the schedulers.")
 final class PoolCommand {
+    private static final int MAX_USAGE_DAY_COUNT = 93;
+
+    @Spec
+    private CommandSpec spec;
+
     @Command(name = "status", description = "Shows the active scheduler and the pool's totals.")
     void showStatus(@Mixin ConnectionOptions connection, @Mixin FormatOption format) throws IOException {
         format.printRows(
@@ -105,6 +129,120 @@ final class PoolCommand {
                         .setExecutorCount(executorCount)
                         .setDurationSeconds(durationSeconds)
                         .build());
+    }
+
+    @Command(
+            name = "reserve",
+            description = "Raises the pool's minimum size for a period, and prints the reservation's name.")
+    void reserveExecutors(
+            @Parameters(paramLabel = "COUNT", description = "The fewest executors to keep.") int executorCount,
+            @Option(
+                            names = "--start",
+                            paramLabel = "TIME",
+                            description = "With an offset, as in 2027-11-11T00:00+08:00. Default: now.")
+                    Optional<OffsetDateTime> start,
+            @Option(
+                            names = "--duration-seconds",
+                            required = true,
+                            paramLabel = "SECONDS",
+                            description = "The length of the period.")
+                    int durationSeconds,
+            @Option(
+                            names = "--name",
+                            paramLabel = "NAME",
+                            description = "Replaces the reservation of this name. Default: a new name.")
+                    Optional<String> name,
+            @Mixin ConnectionOptions connection)
+            throws IOException {
+        Instant startTime = start.map(OffsetDateTime::toInstant).orElseGet(Instant::now);
+        PoolReservation reservation = PoolReservation.newBuilder()
+                .setName(name.orElseGet(() -> "reservation-"
+                        + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt())))
+                .setExecutorCount(executorCount)
+                .setStartEpochMillis(startTime.toEpochMilli())
+                .setEndEpochMillis(startTime.plusSeconds(durationSeconds).toEpochMilli())
+                .build();
+        connection.callPool(PoolRecordServiceGrpc.getSetReservationMethod(), reservation);
+        spec.commandLine().getOut().println(reservation.getName());
+    }
+
+    @Command(name = "reservations", description = "Lists the reservations that have not ended.")
+    void listReservations(@Mixin ConnectionOptions connection, @Mixin FormatOption format) throws IOException {
+        format.printRows(
+                List.of("name", "executors", "start", "end"),
+                fetchReservations(connection),
+                reservation -> List.of(
+                        reservation.getName(),
+                        reservation.getExecutorCount(),
+                        Instant.ofEpochMilli(reservation.getStartEpochMillis()).toString(),
+                        Instant.ofEpochMilli(reservation.getEndEpochMillis()).toString()));
+    }
+
+    @Command(name = "unreserve", description = "Deletes a reservation.")
+    void deleteReservation(
+            @Parameters(paramLabel = "NAME", description = "From 'pool reservations'.") String name,
+            @Mixin ConnectionOptions connection)
+            throws IOException {
+        if (fetchReservations(connection).stream()
+                .noneMatch(reservation -> reservation.getName().equals(name))) {
+            throw new MergepoolException(ErrorCode.NOT_FOUND, "No current or future reservation: name=" + name);
+        }
+        connection.callPool(
+                PoolRecordServiceGrpc.getDeleteReservationMethod(),
+                ReservationReference.newBuilder().setName(name).build());
+    }
+
+    @Command(name = "usage", description = "Shows the stored slot time and bytes by hour and tenant.")
+    void listUsage(
+            @Option(
+                            names = "--from",
+                            paramLabel = "DATE",
+                            description = "The first day in UTC, as in 2027-11-01. Default: the last day.")
+                    Optional<LocalDate> firstDateOption,
+            @Option(names = "--to", paramLabel = "DATE", description = "The last day in UTC. Default: today.")
+                    Optional<LocalDate> lastDateOption,
+            @Option(names = "--tenant", paramLabel = "NAME", description = "Default: all tenants.")
+                    Optional<String> tenantName,
+            @Mixin ConnectionOptions connection,
+            @Mixin FormatOption format)
+            throws IOException {
+        LocalDate lastDate = lastDateOption.orElseGet(() -> LocalDate.now(ZoneOffset.UTC));
+        LocalDate firstDate = firstDateOption.orElse(lastDate);
+        long dayCount = lastDate.toEpochDay() - firstDate.toEpochDay() + 1;
+        if (dayCount < 1 || dayCount > MAX_USAGE_DAY_COUNT) {
+            throw new MergepoolException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "Expected a period of 1 to %d days: from=%s, to=%s"
+                            .formatted(MAX_USAGE_DAY_COUNT, firstDate, lastDate));
+        }
+        List<TenantUsage> entries = new ArrayList<>();
+        for (long epochDay = firstDate.toEpochDay(); epochDay <= lastDate.toEpochDay(); epochDay++) {
+            UsageQuery query = UsageQuery.newBuilder()
+                    .setEpochDay(Ints.saturatedCast(epochDay))
+                    .setTenantName(tenantName.orElse(""))
+                    .build();
+            entries.addAll(connection
+                    .callPool(PoolRecordServiceGrpc.getGetUsageMethod(), query)
+                    .getTenantsList());
+        }
+        format.printRows(
+                List.of("hour", "tenant", "slot_seconds", "read_bytes", "written_bytes", "deployment"),
+                entries,
+                usage -> List.of(
+                        Instant.EPOCH
+                                .plus(Duration.ofHours(usage.getEpochHour()))
+                                .toString(),
+                        usage.getTenantName(),
+                        Math.round(1000 * usage.getSlotSeconds()) / 1000.0,
+                        usage.getReadBytes(),
+                        usage.getWrittenBytes(),
+                        usage.getDeploymentId()));
+    }
+
+    private static List<PoolReservation> fetchReservations(ConnectionOptions connection) throws IOException {
+        return connection
+                .callPool(PoolRecordServiceGrpc.getListReservationsMethod(), Empty.getDefaultInstance())
+                .getReservationsList();
     }
 
     private static PoolStatus fetchStatus(ConnectionOptions connection) throws IOException {

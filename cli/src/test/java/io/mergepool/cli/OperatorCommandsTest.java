@@ -9,6 +9,8 @@ import io.mergepool.store.S3ObjectStore;
 import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -65,6 +67,47 @@ class OperatorCommandsTest {
         }
         cluster.compactOrders(tenantName);
         assertThat(cluster.readOrders(tenantName)).isEqualTo(model.formatCsv());
+    }
+
+    @Test
+    void keepsReservationsAndUsageThroughTheLossOfEveryScheduler() throws Exception {
+        cluster.runCommand(
+                        "pool",
+                        "reserve",
+                        "1",
+                        "--start=2099-11-11T00:00+08:00",
+                        "--duration-seconds=60",
+                        "--name=sale")
+                .requireOutput();
+        cluster.compactOrders(tenantName);
+        TestCluster.waitUntil("the usage is stored", () -> sumUsage("written_bytes") > 0);
+        long writtenBytes = sumUsage("written_bytes");
+
+        cluster.getLocalCluster().signalProcess("scheduler-1", Signal.KILL);
+        cluster.getLocalCluster().awaitExit("scheduler-1", Duration.ofMinutes(1));
+        cluster.getLocalCluster().startProcess("scheduler-1");
+
+        assertThat(cluster.runCommand("pool", "reservations", "--format=csv").requireOutput())
+                .contains("sale,1,2099-11-10T16:00:00Z,2099-11-10T16:01:00Z");
+        assertThat(sumUsage("written_bytes")).isGreaterThanOrEqualTo(writtenBytes);
+        assertThat(sumUsage("read_bytes")).isPositive();
+        cluster.runCommand("pool", "unreserve", "sale").requireOutput();
+        assertThat(cluster.runCommand("pool", "unreserve", "sale").requireError())
+                .contains("name=sale");
+        assertThat(cluster.runCommand("pool", "reserve", "2", "--duration-seconds=60")
+                        .requireError())
+                .contains("--max-executors");
+        cluster.compactOrders(tenantName);
+    }
+
+    private long sumUsage(String columnName) throws IOException {
+        String yesterday = LocalDate.now(ZoneOffset.UTC).minusDays(1).toString();
+        return cluster
+                .fetchRows("pool", "usage", "--tenant", tenantName, "--from", yesterday)
+                .findValues(columnName)
+                .stream()
+                .mapToLong(value -> value.asLong())
+                .sum();
     }
 
     @Test

@@ -8,8 +8,10 @@ import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.StatusRuntimeException;
+import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.RejectedExecutionException;
@@ -157,5 +159,17 @@ public final class GrpcErrors {
             trailers.put(RETRY_AFTER_KEY, Long.toString(error.getRetryAfter().toMillis()));
         }
         return trailers;
+    }
+
+    /** Answers a unary call with the value or the error of {@code result}. */
+    public static <T> void sendResult(StreamObserver<T> response, CompletableFuture<T> result) {
+        var _ = result.whenComplete((value, error) -> {
+            if (error == null) {
+                response.onNext(value);
+                response.onCompleted();
+            } else {
+                response.onError(toStatusException(error));
+            }
+        });
     }
 }

@@ -123,15 +123,19 @@ final class Attempt {
                 });
     }
 
-    /** Returns the fraction of the time since {@link #begin} in which the attempt needed a core. */
-    double computeBusyFraction() {
+    /** Returns the busy fraction and the transfers since {@link #begin}. */
+    AssignmentEnd.Builder measureUsage() {
         if (merge == null) {
-            return 0;
+            return AssignmentEnd.newBuilder();
         }
         MergeRunner.StoreWaits waits = merge.getStoreWaits();
         long nowNanos = loop.getNanoTime();
         long busyNanos = nowNanos - grantedAtNanos - waits.downloadNanos() - waits.uploadNanos();
-        return (double) Math.max(0, busyNanos) / (double) Math.max(1, nowNanos - beganAtNanos);
+        MergeRunner.StoreTransfers transfers = merge.getStoreTransfers();
+        return AssignmentEnd.newBuilder()
+                .setBusyFraction((float) Math.max(0, busyNanos) / (float) Math.max(1, nowNanos - beganAtNanos))
+                .setReadBytes(transfers.readBytes())
+                .setWrittenBytes(transfers.writtenBytes());
     }
 
     /** Returns whether a merge is running whose sort of delta rows the next attempt would have to repeat. */

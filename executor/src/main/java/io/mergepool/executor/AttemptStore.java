@@ -24,6 +24,8 @@ final class AttemptStore {
     private final Map<Long, CompletableFuture<?>> pendingRequests = new ConcurrentHashMap<>();
     private final AtomicLong sentRequestCount = new AtomicLong();
     private final AtomicLong completedRequestCount = new AtomicLong();
+    private final AtomicLong readBytes = new AtomicLong();
+    private final AtomicLong writtenBytes = new AtomicLong();
 
     /** @param store opens the store on first use, which may block */
     AttemptStore(Supplier<ObjectStore> store, AttemptLease lease, BufferPool buffers) {
@@ -33,13 +35,21 @@ final class AttemptStore {
     }
 
     CompletableFuture<byte[]> readRange(FileMetadata file, long offset, int length) {
-        return sendRequest(() -> store.get().getRange(file.getName(), offset, length, buffers::acquireBuffer));
+        return sendRequest(
+                () -> store.get().getRange(file.getName(), offset, length, buffers::acquireBuffer), readBytes, length);
     }
 
     /** Takes over the array of {@code file}. After a failure the store might still read it, so it is not reused. */
     CompletableFuture<Void> writeFile(EncodedFile file) {
-        return sendRequest(() -> store.get().put(file.metadata().getName(), file.getBody(), TransferClass.MAINTENANCE))
+        return sendRequest(
+                        () -> store.get().put(file.metadata().getName(), file.getBody(), TransferClass.MAINTENANCE),
+                        writtenBytes,
+                        file.metadata().getSizeBytes())
                 .thenRun(() -> buffers.releaseBuffer(file.data()));
+    }
+
+    MergeRunner.StoreTransfers getTransfers() {
+        return new MergeRunner.StoreTransfers(readBytes.get(), writtenBytes.get());
     }
 
     long getCompletedRequestCount() {
@@ -61,7 +71,8 @@ final class AttemptStore {
         }
     }
 
-    private <T> CompletableFuture<T> sendRequest(Supplier<CompletableFuture<T>> sender) {
+    private <T> CompletableFuture<T> sendRequest(
+            Supplier<CompletableFuture<T>> sender, AtomicLong totalBytes, long sizeBytes) {
         lease.checkValid();
         CompletableFuture<T> request = sender.get();
         long requestNumber = sentRequestCount.incrementAndGet();
@@ -70,6 +81,7 @@ final class AttemptStore {
             pendingRequests.remove(requestNumber);
             if (error == null) {
                 completedRequestCount.incrementAndGet();
+                totalBytes.addAndGet(sizeBytes);
             }
         });
     }

@@ -132,7 +132,10 @@ public final class ExecutorWorker {
         public void startAssignment(Assignment assignment) {
             long assignmentId = assignment.getAssignmentId();
             if (isDraining) {
-                link.endAssignment(assignmentId, AssignmentEnd.Reason.INTERRUPTED, "", 0);
+                link.endAssignment(AssignmentEnd.newBuilder()
+                        .setAssignmentId(assignmentId)
+                        .setReason(AssignmentEnd.Reason.INTERRUPTED)
+                        .build());
                 return;
             }
             Attempt attempt = new Attempt(
@@ -145,11 +148,12 @@ public final class ExecutorWorker {
                         @Override
                         public void releaseSlot(AssignmentEnd.Reason reason, String failureCause) {
                             (assignment.getIsOverlapped() ? overlappedJobCount : busySlotCount).decrementAndGet();
-                            link.endAssignment(
-                                    assignmentId,
-                                    reason,
-                                    failureCause,
-                                    requireNonNull(attempts.get(assignmentId)).computeBusyFraction());
+                            link.endAssignment(requireNonNull(attempts.get(assignmentId))
+                                    .measureUsage()
+                                    .setAssignmentId(assignmentId)
+                                    .setReason(reason)
+                                    .setFailureCause(failureCause)
+                                    .build());
                             beginWaitingAttempts();
                         }
 

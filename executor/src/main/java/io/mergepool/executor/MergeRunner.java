@@ -19,12 +19,19 @@ public interface MergeRunner {
     /** The time for which a merge has waited for the store. */
     record StoreWaits(long downloadNanos, long uploadNanos) {}
 
+    /** The sizes of a merge's completed requests to the store. */
+    record StoreTransfers(long readBytes, long writtenBytes) {}
+
     /** A running merge. Thread-safe. */
     interface MergeTask {
         MergeProgress getProgress();
 
         default StoreWaits getStoreWaits() {
             return new StoreWaits(0, 0);
+        }
+
+        default StoreTransfers getStoreTransfers() {
+            return new StoreTransfers(0, 0);
         }
 
         /** Asks the merge to finish its current file early and return an incomplete checkpoint. */

@@ -66,6 +66,11 @@ final class StoreMerge implements MergeRunner.MergeTask, MergeEnvironment {
     }
 
     @Override
+    public MergeRunner.StoreTransfers getStoreTransfers() {
+        return store.getTransfers();
+    }
+
+    @Override
     public MergeRunner.MergeProgress getProgress() {
         return new MergeRunner.MergeProgress(
                 mergeCounter + store.getCompletedRequestCount(),

@@ -72,17 +72,10 @@ public final class ExecutorLink {
         return link.isConnected();
     }
 
-    public void endAssignment(
-            long assignmentId, AssignmentEnd.Reason reason, String failureCause, double busyFraction) {
-        assignments.remove(assignmentId);
+    public void endAssignment(AssignmentEnd end) {
+        assignments.remove(end.getAssignmentId());
         hasRecentEnd = true;
-        link.send(createUpdate()
-                .addEndedAssignments(AssignmentEnd.newBuilder()
-                        .setAssignmentId(assignmentId)
-                        .setReason(reason)
-                        .setBusyFraction((float) busyFraction)
-                        .setFailureCause(failureCause))
-                .build());
+        link.send(createUpdate().addEndedAssignments(end).build());
     }
 
     /** Tells the scheduler that the assignment ends in a moment, so that its successor arrives in time. */

@@ -58,13 +58,6 @@ final class GrpcPoolAdminService extends PoolAdminServiceGrpc.PoolAdminServiceIm
     }
 
     private <T> void answerCall(StreamObserver<T> response, Function<Scheduler, T> action) {
-        var _ = host.callScheduler(action).whenComplete((result, error) -> {
-            if (error == null) {
-                response.onNext(result);
-                response.onCompleted();
-            } else {
-                response.onError(GrpcErrors.toStatusException(error));
-            }
-        });
+        GrpcErrors.sendResult(response, host.callScheduler(action));
     }
 }

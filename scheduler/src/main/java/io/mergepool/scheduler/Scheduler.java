@@ -14,11 +14,15 @@ import io.mergepool.protocol.JobDescriptor;
 import io.mergepool.protocol.NodeDirective;
 import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.NodeUpdate;
+import io.mergepool.protocol.PoolReservation;
 import io.mergepool.protocol.PoolSummary;
+import io.mergepool.protocol.PoolUsage;
 import io.mergepool.protocol.RelayBatch;
 import io.mergepool.protocol.TenantStatus;
 import io.mergepool.scheduler.autoscale.Autoscaler;
 import io.mergepool.scheduler.autoscale.ExecutorProvider;
+import io.mergepool.scheduler.records.PoolRecords;
+import io.mergepool.scheduler.records.UsageMeter;
 import io.mergepool.scheduler.relay.RelaySession;
 import io.mergepool.scheduler.session.ExecutorRegistry;
 import io.mergepool.scheduler.session.ExecutorSession;
@@ -55,7 +59,7 @@ import org.slf4j.LoggerFactory;
  * One term of the active scheduler: a deterministic state machine that hands out slots. All its state comes from the
  * connected nodes and executors. Every method, and every method of the returned observers, must run on the event loop.
  */
-public final class Scheduler implements PeerConnector, AutoCloseable {
+public final class Scheduler implements PeerConnector, PoolRecords.Term, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Scheduler.class);
     private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
     private static final int TICKS_PER_RESIZE = 5;
@@ -80,6 +84,7 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
     private final RecoveryPeriod recovery;
     private final FairShare fairShare;
     private final Autoscaler autoscaler;
+    private final UsageMeter usage;
 
     private final Set<NodeSession> nodeSessions = new LinkedHashSet<>();
     private final Map<Long, NodeSession> nodesBySenderId = new HashMap<>();
@@ -99,6 +104,7 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
         this.config = config;
         this.provider = provider;
         this.recovery = new RecoveryPeriod(loop.getNanoTime());
+        this.usage = new UsageMeter(loop);
         this.admission = new NodeAdmission(loop);
         this.fairShare = new FairShare(config.preemptionDelay(), loop.getNanoTime());
         this.jobs = new JobRegistry(
@@ -143,6 +149,16 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
         autoscaler.setCap(executorCount, loop.getNanoTime() + duration.toNanos());
         resizePool();
         scheduleDispatch();
+    }
+
+    @Override
+    public void setReservations(List<PoolReservation> reservations) {
+        autoscaler.setReservations(reservations);
+    }
+
+    @Override
+    public PoolUsage takeUsage() {
+        return usage.takeUsage();
     }
 
     /** Asks an executor to checkpoint its jobs and exit. Throws NOT_FOUND if it is not connected. */
@@ -350,6 +366,7 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
         for (AssignmentEnd end : update.getEndedAssignmentsList()) {
             SlotAssignment assignment = executor.assignments.get(end.getAssignmentId());
             if (assignment != null) {
+                usage.recordTransfers(assignment.descriptor, end);
                 executor.recordEnd(
                         assignment.descriptor.getGroupName(),
                         end.getReason(),
@@ -505,6 +522,8 @@ public final class Scheduler implements PeerConnector, AutoCloseable {
         jobs.releaseExpiredHolds();
         executors.updateSuspensions(nowNanos);
         fairShare.updateShares(jobs.getTenants(), executors.getActiveSlotCount(), elapsedSeconds, nowNanos);
+        usage.recordSlotTime(jobs.getTenants(), elapsedSeconds);
+        autoscaler.updateReservedCount(loop.getEpochMillis());
         fillFreeSlots();
         if (!recovery.isRunning(nowNanos) || executors.getFreeSlotCount() == 0) {
             preemptAssignments(nowNanos);

@@ -2,7 +2,6 @@ package io.mergepool.scheduler;
 
 import io.mergepool.common.CallerLookup;
 import io.mergepool.common.ErrorCode;
-import io.mergepool.common.EventLoop;
 import io.mergepool.common.GrpcServers;
 import io.mergepool.common.ListenerOptions;
 import io.mergepool.common.MergepoolException;
@@ -18,6 +17,7 @@ import io.mergepool.scheduler.autoscale.CpuWaitMonitor;
 import io.mergepool.scheduler.autoscale.ExecutorProvider;
 import io.mergepool.scheduler.autoscale.KubernetesProvider;
 import io.mergepool.scheduler.autoscale.LocalProcessProvider;
+import io.mergepool.scheduler.records.PoolRecords;
 import io.mergepool.store.RetryingStore;
 import io.mergepool.store.S3ObjectStore;
 import io.mergepool.store.StoreOptions;
@@ -45,7 +45,7 @@ import picocli.CommandLine.Option;
 @Command(name = "scheduler", description = "Runs a scheduler, which shares the executors' slots among tenants.")
 public final class SchedulerCommand implements Callable<Integer> {
     private static final Logger LOGGER = LoggerFactory.getLogger(SchedulerCommand.class);
-    private static final Duration RESIGNATION_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration SHUTDOWN_STEP_TIMEOUT = Duration.ofSeconds(2);
 
     /** Every peer connects at once after a restart. */
     private static final int ACCEPT_BACKLOG = 4096;
@@ -131,6 +131,7 @@ public final class SchedulerCommand implements Callable<Integer> {
                         new S3ObjectStore(storeOptions.getLocation(), secrets, tls, statusServer.getRegistry());
                 ThreadEventLoop leaseLoop = createLoop("leadership", hasFailed, shutdown);
                 ThreadEventLoop loop = createLoop("scheduler", hasFailed, shutdown);
+                PoolRecords records = new PoolRecords(store, loop, maxExecutorCount);
                 SchedulerServer server = SchedulerServer.start(
                         name,
                         loop,
@@ -138,6 +139,7 @@ public final class SchedulerCommand implements Callable<Integer> {
                         provider,
                         GrpcServers.createBuilder(listener, tls, CallerLookup.fromSecrets(secrets))
                                 .withOption(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+                                .addService(GrpcServers.requireToken(records, secrets::acceptsAdminToken))
                                 .intercept(new RejectedSecretCounter(
                                         statusServer.getRegistry(), Set.of(PoolServiceGrpc.SERVICE_NAME))),
                         tls,
@@ -160,11 +162,16 @@ public final class SchedulerCommand implements Callable<Integer> {
                                     tls.isEnabled() ? "https" : "http",
                                     listener.getAdvertisedAddress(statusServer.getPort())),
                     secrets);
+            server.setTermListener(records::setTerm);
+            records.start();
             leaseLoop.execute(election::start);
             statusServer.setReadinessCheck(() -> !shutdown.isRequested());
             LOGGER.info("Scheduler {} listens on {}, statusPort={}", name, address, statusServer.getPort());
             shutdown.awaitRequest();
-            resignLeadership(election, leaseLoop);
+            awaitShutdownStep(
+                    CompletableFuture.completedFuture(election).thenComposeAsync(LeaderElection::resign, leaseLoop),
+                    "Cannot release the leadership lease, so it will expire");
+            awaitShutdownStep(records.flushUsage(), "Cannot store the latest usage");
         }
         return hasFailed.get() ? 1 : 0;
     }
@@ -194,13 +201,12 @@ public final class SchedulerCommand implements Callable<Integer> {
         });
     }
 
-    private static void resignLeadership(LeaderElection election, EventLoop leaseLoop) throws InterruptedException {
+    private static void awaitShutdownStep(CompletableFuture<Void> step, String failureMessage)
+            throws InterruptedException {
         try {
-            CompletableFuture.completedFuture(election)
-                    .thenComposeAsync(LeaderElection::resign, leaseLoop)
-                    .get(RESIGNATION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+            step.get(SHUTDOWN_STEP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         } catch (ExecutionException | TimeoutException error) {
-            LOGGER.warn("Cannot release the leadership lease, so it will expire: cause={}", error.toString());
+            LOGGER.warn("{}: cause={}", failureMessage, error.toString());
         }
     }
 }

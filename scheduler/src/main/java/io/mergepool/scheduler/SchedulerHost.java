@@ -5,6 +5,7 @@ import io.mergepool.common.EventLoop;
 import io.mergepool.common.GrpcChannels;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.scheduler.autoscale.ExecutorProvider;
+import io.mergepool.scheduler.records.PoolRecords;
 import io.mergepool.scheduler.relay.Relay;
 import io.mergepool.scheduler.relay.RelayLink;
 import io.mergepool.scheduler.session.PeerConnector;
@@ -29,6 +30,7 @@ public final class SchedulerHost {
     private volatile String dashboardUrl = "";
     private volatile Runnable readinessListener = () -> {};
     private volatile Consumer<String> leaderExitListener = _ -> {};
+    private volatile Consumer<Optional<PoolRecords.Term>> termListener = _ -> {};
     /** Confined to the event loop. */
     private @Nullable RelayLink relayLink;
 
@@ -62,6 +64,10 @@ public final class SchedulerHost {
         leaderExitListener = listener;
     }
 
+    void setTermListener(Consumer<Optional<PoolRecords.Term>> listener) {
+        termListener = listener;
+    }
+
     String getDashboardUrl() {
         return dashboardUrl;
     }
@@ -88,11 +94,13 @@ public final class SchedulerHost {
                 Scheduler newScheduler = new Scheduler(loop, config, provider);
                 newScheduler.start();
                 scheduler = newScheduler;
+                termListener.accept(Optional.of(newScheduler));
                 LOGGER.info("Scheduler {} is active", name);
                 readinessListener.run();
             } else if (!shouldBeActive && current != null) {
                 scheduler = null;
                 current.close();
+                termListener.accept(Optional.empty());
                 LOGGER.info("Scheduler {} is the standby", name);
             }
         });

@@ -11,7 +11,9 @@ import io.mergepool.common.TlsSettings;
 import io.mergepool.scheduler.autoscale.ExecutorProvider;
 import io.mergepool.scheduler.dashboard.DashboardHandler;
 import io.mergepool.scheduler.dashboard.PoolMonitor;
+import io.mergepool.scheduler.records.PoolRecords;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** A scheduler's gRPC listener. It starts as the standby. Thread-safe. */
@@ -69,6 +71,11 @@ public final class SchedulerServer implements AutoCloseable {
     /** {@code listener} receives the address of the scheduler that this standby relayed to, once that has stopped listening. */
     void setLeaderExitListener(Consumer<String> listener) {
         host.setLeaderExitListener(listener);
+    }
+
+    /** {@code listener} runs on the event loop when a term starts or ends. */
+    void setTermListener(Consumer<Optional<PoolRecords.Term>> listener) {
+        host.setTermListener(listener);
     }
 
     /** Registers the metrics and the dashboard. */

@@ -56,14 +56,7 @@ public final class Futures {
 
     /** Answers a unary call with the outcome of {@code operation}. */
     public static <T> void respondLater(StreamObserver<T> observer, Supplier<CompletableFuture<T>> operation) {
-        var _ = startOperation(operation).whenComplete((response, error) -> {
-            if (error == null) {
-                observer.onNext(response);
-                observer.onCompleted();
-            } else {
-                observer.onError(GrpcErrors.toStatusException(error));
-            }
-        });
+        GrpcErrors.sendResult(observer, startOperation(operation));
     }
 
     public static <T> void respondNow(StreamObserver<T> observer, Supplier<T> operation) {

@@ -1,5 +1,6 @@
 package io.mergepool.scheduler.autoscale;
 
+import io.mergepool.protocol.PoolReservation;
 import io.mergepool.scheduler.SchedulerConfig;
 import io.mergepool.scheduler.session.ExecutorSession;
 import io.mergepool.scheduler.share.GroupQueue;
@@ -7,6 +8,7 @@ import io.mergepool.scheduler.share.JobFilter;
 import io.mergepool.scheduler.share.Tenant;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 
 /** Computes the desired pool size from outstanding work. It grows at once and shrinks after the scale-down delay. */
 public final class Autoscaler {
@@ -28,6 +30,8 @@ public final class Autoscaler {
     private final SlidingMaximum recommendations;
     private final FailureRecovery failureRecovery;
 
+    private List<PoolReservation> reservations = List.of();
+    private int reservedExecutorCount;
     private int initialExecutorCount;
     private double smoothedSlotCount;
     private int capExecutorCount;
@@ -80,6 +84,19 @@ public final class Autoscaler {
         return failureRecovery.tryStartReplacement(nowNanos);
     }
 
+    public void setReservations(List<PoolReservation> newReservations) {
+        reservations = newReservations;
+    }
+
+    public void updateReservedCount(long epochMillis) {
+        reservedExecutorCount = reservations.stream()
+                .filter(reservation -> reservation.getStartEpochMillis() <= epochMillis
+                        && epochMillis < reservation.getEndEpochMillis())
+                .mapToInt(PoolReservation::getExecutorCount)
+                .max()
+                .orElse(0);
+    }
+
     public void setCap(int executorCount, long endNanos) {
         capExecutorCount = executorCount;
         capEndNanos = endNanos;
@@ -99,9 +116,9 @@ public final class Autoscaler {
                 Math.clamp(Math.max(neededCount, initialExecutorCount), 0, config.maxExecutorCount()));
     }
 
-    /** Returns the pool size that the load and the configured minimum require. */
+    /** Returns the pool size that the load, the configured minimum and the reservations require. */
     private int getBaseCount() {
-        return Math.max(config.minExecutorCount(), (int) recommendations.getMaximum());
+        return Math.max(Math.max(config.minExecutorCount(), reservedExecutorCount), (int) recommendations.getMaximum());
     }
 
     /** A tenant adds no more slots than its limit, nor more than it has jobs to fill at the target utilization. */

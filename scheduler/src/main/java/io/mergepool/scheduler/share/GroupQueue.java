@@ -20,6 +20,8 @@ public final class GroupQueue {
 
     public final Tenant tenant;
     public final String groupName;
+    /** Empty for a node of a release before 0.4.0. */
+    public final String deploymentId;
     /** The union of shortJobs and longJobs. */
     public final NavigableSet<Job> jobs = new TreeSet<>(Job.QUEUE_ORDER);
 
@@ -47,10 +49,16 @@ public final class GroupQueue {
     /** A moving average of the fraction of its duration for which an overlapped job did not wait for the store. */
     private double busyFraction;
 
-    GroupQueue(Tenant tenant, String tenantName, String groupName, BooleanSupplier canPoolOverlapJob) {
+    GroupQueue(
+            Tenant tenant,
+            String tenantName,
+            String groupName,
+            String deploymentId,
+            BooleanSupplier canPoolOverlapJob) {
         this.canPoolOverlapJob = canPoolOverlapJob;
         this.tenant = tenant;
         this.groupName = groupName;
+        this.deploymentId = deploymentId;
         this.policy = TenantPolicy.newBuilder()
                 .setTenantName(tenantName)
                 .setVersion(-1)

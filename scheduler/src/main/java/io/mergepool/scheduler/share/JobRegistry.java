@@ -307,7 +307,7 @@ public final class JobRegistry {
         TenantKey tenantKey = new TenantKey(tenantName, deploymentId.isEmpty() ? groupName : deploymentId);
         return queues.computeIfAbsent(new QueueKey(tenantKey, groupName), _ -> {
             Tenant tenant = tenants.computeIfAbsent(tenantKey, _ -> new Tenant(loop.getNanoTime()));
-            GroupQueue queue = new GroupQueue(tenant, tenantName, groupName, canPoolOverlapJob);
+            GroupQueue queue = new GroupQueue(tenant, tenantName, groupName, deploymentId, canPoolOverlapJob);
             tenant.queues.add(queue);
             return queue;
         });

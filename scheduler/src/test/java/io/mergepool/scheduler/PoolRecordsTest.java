@@ -1,0 +1,155 @@
+package io.mergepool.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.grpc.stub.StreamObserver;
+import io.mergepool.protocol.Empty;
+import io.mergepool.protocol.PoolReservation;
+import io.mergepool.protocol.PoolReservations;
+import io.mergepool.protocol.PoolUsage;
+import io.mergepool.protocol.ReservationReference;
+import io.mergepool.protocol.TenantUsage;
+import io.mergepool.protocol.UsageQuery;
+import io.mergepool.scheduler.records.PoolRecords;
+import io.mergepool.store.InMemoryObjectStore;
+import io.mergepool.store.ObjectStore;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class PoolRecordsTest {
+    private final ObjectStore store = new InMemoryObjectStore();
+
+    /** Its virtual clock starts at the epoch, and it does nothing more once the test stops advancing that. */
+    private final class SchedulerProcess {
+        final SchedulerFixture fixture = new SchedulerFixture();
+        final PoolRecords records = new PoolRecords(store, fixture.loop, 100);
+
+        SchedulerProcess() {
+            records.start();
+            records.setTerm(Optional.of(fixture.scheduler));
+        }
+
+        <T> CompletableFuture<T> callService(Consumer<StreamObserver<T>> call) {
+            CompletableFuture<T> result = new CompletableFuture<>();
+            call.accept(new StreamObserver<>() {
+                @Override
+                public void onNext(T value) {
+                    result.complete(value);
+                }
+
+                @Override
+                public void onError(Throwable error) {
+                    result.completeExceptionally(error);
+                }
+
+                @Override
+                public void onCompleted() {}
+            });
+            fixture.advanceSeconds(0);
+            return result;
+        }
+
+        CompletableFuture<Empty> reserveExecutors(String name, int executorCount, int startSeconds, int endSeconds) {
+            PoolReservation reservation = PoolReservation.newBuilder()
+                    .setName(name)
+                    .setExecutorCount(executorCount)
+                    .setStartEpochMillis(1000L * startSeconds)
+                    .setEndEpochMillis(1000L * endSeconds)
+                    .build();
+            return callService(response -> records.setReservation(reservation, response));
+        }
+
+        int getDesiredCountAfter(int seconds) {
+            fixture.advanceSeconds(seconds);
+            return fixture.scheduler.getSummary().getDesiredExecutorCount();
+        }
+
+        void startJobs(String tenantName, int jobCount) {
+            fixture.new FakeExecutor(tenantName, jobCount);
+            fixture.new FakeNode().submitJobs(tenantName, jobCount);
+        }
+
+        CompletableFuture<PoolUsage> readUsage(String tenantName) {
+            return callService(response -> records.getUsage(
+                    UsageQuery.newBuilder().setTenantName(tenantName).build(), response));
+        }
+    }
+
+    @Test
+    void largestCurrentReservationIsTheMinimumOfALaterScheduler() {
+        SchedulerProcess first = new SchedulerProcess();
+        assertThat(first.reserveExecutors("sale", 7, 100, 300)).isCompleted();
+        assertThat(first.reserveExecutors("peak", 9, 150, 200)).isCompleted();
+
+        SchedulerProcess second = new SchedulerProcess();
+        assertThat(List.of(95, 10, 50, 50, 100).stream().map(second::getDesiredCountAfter))
+                .containsExactly(0, 7, 9, 7, 0);
+        assertThat(second.<PoolReservations>callService(
+                        response -> second.records.listReservations(Empty.getDefaultInstance(), response)))
+                .isCompletedWithValue(PoolReservations.getDefaultInstance());
+    }
+
+    @Test
+    void activeSchedulerFollowsChangesByAnotherOne() {
+        SchedulerProcess active = new SchedulerProcess();
+        SchedulerProcess other = new SchedulerProcess();
+        assertThat(other.reserveExecutors("sale", 7, 0, 300)).isCompleted();
+        assertThat(active.getDesiredCountAfter(3)).isEqualTo(7);
+        assertThat(other.reserveExecutors("sale", 5, 0, 300)).isCompleted();
+        assertThat(active.getDesiredCountAfter(3)).isEqualTo(5);
+
+        assertThat(other.<Empty>callService(response -> other.records.deleteReservation(
+                        ReservationReference.newBuilder().setName("sale").build(), response)))
+                .isCompleted();
+        assertThat(active.getDesiredCountAfter(3)).isZero();
+    }
+
+    @Test
+    void refusesInvalidReservations() {
+        SchedulerProcess process = new SchedulerProcess();
+        process.fixture.advanceSeconds(20);
+        assertThat(process.reserveExecutors("sale", 101, 0, 30).exceptionNow())
+                .hasMessageContaining("executor_count=101");
+        assertThat(process.reserveExecutors("sale", 1, 0, 10).exceptionNow())
+                .hasMessageContaining("end=1970-01-01T00:00:10Z");
+        assertThat(process.reserveExecutors("a b", 1, 0, 30).exceptionNow()).hasMessageContaining("name=a b");
+    }
+
+    @Test
+    void damagedReservationsAreNamedAndKept() {
+        store.put("scheduler/reservations", ByteBuffer.wrap(new byte[9])).join();
+        SchedulerProcess process = new SchedulerProcess();
+        assertThat(process.reserveExecutors("sale", 1, 0, 30).exceptionNow())
+                .hasMessageContaining("scheduler/reservations");
+        assertThat(store.get("scheduler/reservations").join().orElseThrow().body())
+                .isEqualTo(new byte[9]);
+    }
+
+    @Test
+    void sumsUsageOfAllSchedulersByHourAndTenant() {
+        SchedulerProcess crashed = new SchedulerProcess();
+        crashed.startJobs("shop", 2);
+        crashed.fixture.advanceSeconds(109);
+        SchedulerProcess stopped = new SchedulerProcess();
+        stopped.fixture.advanceSeconds(3550);
+        stopped.startJobs("shop", 1);
+        stopped.startJobs("bank", 3);
+        stopped.fixture.advanceSeconds(75);
+        stopped.records.setTerm(Optional.empty());
+        stopped.fixture.advanceSeconds(30);
+
+        SchedulerProcess reader = new SchedulerProcess();
+        List<TenantUsage> entries = reader.readUsage("shop").join().getTenantsList();
+        assertThat(entries).extracting(TenantUsage::getEpochHour).containsExactly(0L, 1L);
+        assertThat(entries.get(0).getSlotSeconds()).isCloseTo(2 * 100 + 50, within(1.0));
+        assertThat(entries.get(1).getSlotSeconds()).isCloseTo(25, within(1.0));
+        assertThat(reader.readUsage("").join().getTenantsList())
+                .extracting(TenantUsage::getTenantName)
+                .containsExactly("bank", "shop", "bank", "shop");
+    }
+}
