@@ -1,0 +1,2 @@
+/** The open-loop generator of a workload's writes and queries. */
+package io.mergepool.bench.load;

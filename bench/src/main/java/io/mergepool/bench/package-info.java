@@ -1,0 +1,2 @@
+/** The {@code bench} command and the options that its benchmarks share. */
+package io.mergepool.bench;

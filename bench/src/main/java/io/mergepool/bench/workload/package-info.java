@@ -1,0 +1,2 @@
+/** The workload format of workloads/README.md, and the rows that it defines. */
+package io.mergepool.bench.workload;

@@ -1,0 +1,2 @@
+/** Row batches, their encoding, and delta files. */
+package io.mergepool.format.batch;

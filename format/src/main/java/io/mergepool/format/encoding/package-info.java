@@ -1,0 +1,2 @@
+/** Bit packing, hashing and byte buffers for the codecs. */
+package io.mergepool.format.encoding;

@@ -1,0 +1,2 @@
+/** Decoded column values and their builders. */
+package io.mergepool.format.vector;

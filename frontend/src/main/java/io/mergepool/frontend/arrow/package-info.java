@@ -1,0 +1,2 @@
+/** Conversion between Arrow messages and row batches. */
+package io.mergepool.frontend.arrow;

@@ -1,0 +1,2 @@
+/** A storage node's Flight SQL service. */
+package io.mergepool.frontend;

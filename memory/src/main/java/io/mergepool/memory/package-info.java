@@ -1,0 +1,2 @@
+/** A storage node's memory reservations, by tenant and use. */
+package io.mergepool.memory;

@@ -1,0 +1,2 @@
+/** The merge kernel: sorts delta files and merges them with base files into new base files. */
+package io.mergepool.merge;

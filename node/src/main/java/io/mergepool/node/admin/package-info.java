@@ -1,0 +1,2 @@
+/** The service behind the operator commands of a node group. */
+package io.mergepool.node.admin;

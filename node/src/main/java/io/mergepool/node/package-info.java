@@ -1,0 +1,2 @@
+/** The storage node role: connects the shard host, the query engine and the listeners. */
+package io.mergepool.node;

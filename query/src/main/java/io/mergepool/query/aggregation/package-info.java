@@ -1,0 +1,2 @@
+/** Hash aggregation and its accumulators. */
+package io.mergepool.query.aggregation;

@@ -1,0 +1,2 @@
+/** Vectorized evaluation of expressions. */
+package io.mergepool.query.evaluator;

@@ -1,0 +1,2 @@
+/** Typed expressions and the definitions of scalar functions. */
+package io.mergepool.query.expression;

@@ -1,0 +1,2 @@
+/** The nodes of an executable plan. */
+package io.mergepool.query.plan;

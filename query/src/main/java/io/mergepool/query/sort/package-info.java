@@ -1,0 +1,2 @@
+/** Sorting, with and without a limit. */
+package io.mergepool.query.sort;

@@ -1,0 +1,2 @@
+/** The query threads, which tenants share by weight. */
+package io.mergepool.query.task;

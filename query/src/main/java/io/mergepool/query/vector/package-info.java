@@ -1,0 +1,2 @@
+/** Batches of column vectors, and row buffers for operators. */
+package io.mergepool.query.vector;

@@ -1,0 +1,2 @@
+/** Window functions and their frames. */
+package io.mergepool.query.window;

@@ -1,0 +1,2 @@
+/** The data and the HTTP handler of the dashboard. */
+package io.mergepool.scheduler.dashboard;

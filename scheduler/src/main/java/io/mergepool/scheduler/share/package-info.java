@@ -1,0 +1,2 @@
+/** Job queues, weighted fair shares and preemption. */
+package io.mergepool.scheduler.share;

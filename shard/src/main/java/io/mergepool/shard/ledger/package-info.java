@@ -1,0 +1,2 @@
+/** The deduplication index, which recognizes repeated requests. */
+package io.mergepool.shard.ledger;

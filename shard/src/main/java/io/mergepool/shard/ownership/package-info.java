@@ -1,0 +1,2 @@
+/** Node leases, manifests, and the claim and release of a shard. */
+package io.mergepool.shard.ownership;

@@ -1,0 +1,2 @@
+/** The shard host: a node's state machines for the log, ownership, merges and garbage collection. */
+package io.mergepool.shard;

@@ -1,0 +1,2 @@
+/** The group's commit log: leaders, admission, conflict detection and fetches. */
+package io.mergepool.shard.wal;

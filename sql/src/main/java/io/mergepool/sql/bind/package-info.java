@@ -1,0 +1,2 @@
+/** Resolves the names and types of parsed statements. */
+package io.mergepool.sql.bind;

@@ -1,0 +1,2 @@
+/** Decorrelation, pushdown and join ordering. */
+package io.mergepool.sql.optimize;

@@ -1,0 +1,2 @@
+/** The SQL parser and its syntax trees. */
+package io.mergepool.sql.parse;

@@ -1,0 +1,2 @@
+/** The planner's result, and its text for {@code EXPLAIN}. */
+package io.mergepool.sql.plan;

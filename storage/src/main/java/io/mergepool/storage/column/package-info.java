@@ -1,0 +1,2 @@
+/** Column pages in memory, which scans filter without unpacking. */
+package io.mergepool.storage.column;

@@ -1,0 +1,2 @@
+/** Searches of keys in the key indexes of base files. */
+package io.mergepool.storage.index;

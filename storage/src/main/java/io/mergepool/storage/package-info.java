@@ -1,0 +1,2 @@
+/** One shard's rows on its owner: writes, snapshots and installs. */
+package io.mergepool.storage;

@@ -1,0 +1,2 @@
+/** The bitmaps that hide superseded rows, and their history for snapshots. */
+package io.mergepool.storage.visibility;

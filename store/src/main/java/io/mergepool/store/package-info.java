@@ -1,0 +1,2 @@
+/** The object store interface, its S3 client with retries and hedging, and leases. */
+package io.mergepool.store;

@@ -1,0 +1,2 @@
+/** JUnit annotations and extensions that the tests of several modules share. */
+package io.mergepool.testsupport;
