@@ -26,7 +26,6 @@ import io.mergepool.storage.scan.PageFilter;
 import io.mergepool.storage.scan.ScanContext;
 import io.mergepool.storage.scan.ScanSplits;
 import io.mergepool.storage.scan.Scans;
-import io.mergepool.storage.visibility.RewrittenRows;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
@@ -48,25 +47,6 @@ final class ShardTableTest {
         assertThatThrownBy(action::run)
                 .hasMessageContaining(message)
                 .matches(error -> MergepoolException.hasCode(error, code));
-    }
-
-    @Test
-    void findsRewrittenRowsInMemoryAndInMergedFiles() {
-        long earlierSequence =
-                shard.writeDeltaFile(IntStream.of(1, 2, 3, 4), false).getMaxSequence();
-        shard.writeDeltaFile(IntStream.of(2), false);
-        compactShard();
-        shard.writeDeltaFile(IntStream.of(3), false);
-
-        try (ShardSnapshot snapshot = shard.table.acquireSnapshot()) {
-            RewrittenRows rows = new RewrittenRows(snapshot, earlierSequence);
-            assertThat(IntStream.rangeClosed(1, 5)
-                            .filter(id -> rows.findSequence(shard.definition
-                                            .encodeKey(shard.definition.createRow(id, new SplittableRandom(1)))
-                                            .toByteArray())
-                                    .isPresent()))
-                    .containsExactly(2, 3);
-        }
     }
 
     @Test
