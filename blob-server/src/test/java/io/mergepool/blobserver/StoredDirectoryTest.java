@@ -2,6 +2,7 @@ package io.mergepool.blobserver;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.mergepool.store.ObjectStore;
 import io.mergepool.testsupport.SlowTest;
@@ -59,7 +60,6 @@ final class StoredDirectoryTest {
             store.delete(List.of("deleted")).join();
             cluster.stopAll();
             Path archivePath = getArchivePath(CURRENT_FORMAT_VERSION);
-            Files.deleteIfExists(archivePath);
             try (FileSystem archive = FileSystems.newFileSystem(archivePath, Map.of("create", "true"))) {
                 TestCluster.copyDirectory(cluster.getDataDirectory(0), archive.getPath("data"));
             }
@@ -77,6 +77,7 @@ final class StoredDirectoryTest {
     @Test
     @EnabledIfSystemProperty(named = "mergepool.createStoredCluster", matches = "true")
     void createsArchiveOfCurrentFormatVersion() throws IOException {
+        assumeFalse(Files.exists(getArchivePath(CURRENT_FORMAT_VERSION)), "The archive exists");
         writeArchive(directory);
     }
 

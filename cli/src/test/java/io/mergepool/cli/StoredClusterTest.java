@@ -1,6 +1,7 @@
 package io.mergepool.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.cluster.LocalCluster;
@@ -32,7 +33,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Opens the committed bucket of a cluster of each released format version, which crashed. It holds a catalog, leases,
  * manifests, base files, delta files with tombstones, and rows that are only in the WAL. From version 2 on it also holds
- * an altered table with a version column, a dropped partition, statement records and request ledgers.
+ * an altered table with a version column, a dropped partition, and the ids of requests. From version 4 on it also holds the
+ * files of a bulk commit, and edits of a table just before the crash.
  */
 @SlowTest
 class StoredClusterTest {
@@ -68,14 +70,30 @@ class StoredClusterTest {
             UPDATE accounts SET balance = balance + (SELECT max(id) FROM accounts);
             INSERT INTO accounts (day, id, lsn, balance) SELECT day, id, lsn + 1, balance FROM accounts""";
 
+    /** The last statement exceeds one commit record. Its rows have the ids 1 to 81. */
+    private static final String CREATE_DOCUMENTS = """
+            CREATE TABLE documents (id INT PRIMARY KEY, body VARCHAR) WITH (shard_count = 2);
+            INSERT INTO documents VALUES (0, '%s');
+            INSERT INTO documents WITH digits AS (SELECT * FROM (VALUES (0), (1), (2), (3), (4), (5), (6), (7), (8)) AS v (digit))
+              SELECT 1 + 9 * a.digit + b.digit, body || a.digit || b.digit FROM documents, digits a, digits b""".formatted("x".repeat(1_000_000));
+
+    private static final String CREATE_VISITS = """
+            CREATE TABLE visits (day DATE, id INT, PRIMARY KEY (day, id)) PARTITION BY (day) WITH (shard_count = 2);
+            INSERT INTO visits VALUES ('2026-01-01', 1), ('2026-01-01', 2), ('2026-01-02', 3)""";
+    private static final String EDIT_VISITS = """
+            ALTER TABLE visits DROP PARTITION (day = DATE '2026-01-01');
+            ALTER TABLE visits ADD COLUMN page VARCHAR;
+            INSERT INTO visits VALUES ('2026-01-01', 2, 'home')""";
+
     @Test
     @EnabledIfSystemProperty(named = "mergepool.createStoredCluster", matches = "true")
     void createsArchiveOfCurrentFormatVersion() throws Exception {
+        assumeFalse(Files.exists(getArchivePath(StoredMessages.FORMAT_VERSION)), "The archive exists");
         writeArchive(createEntries());
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 3})
+    @ValueSource(ints = {2, 3, 4})
     void opensBucketOfFormatVersion(int formatVersion) throws Exception {
         Map<String, byte[]> entries = readArchive(formatVersion);
         try (TestCluster cluster = createCluster()) {
@@ -94,6 +112,26 @@ class StoredClusterTest {
 
             assertTables(cluster, expectedOrders);
             assertThat(cluster.runSql(TENANT_NAME, "SELECT * FROM accounts")).isEqualTo(expectedAccounts);
+        }
+    }
+
+    @Test
+    void keepsBulkCommitTableEditsAndRequestIdsOfFormatVersion4() throws Exception {
+        try (TestCluster cluster = createCluster()) {
+            startFromArchive(cluster, readArchive(4));
+
+            changeAccounts(cluster, "flushed");
+            changeAccounts(cluster, "unflushed");
+
+            assertThat(cluster.runSql(TENANT_NAME, "SELECT lsn, balance FROM accounts"))
+                    .isEqualTo("lsn,balance\n7,26\n");
+            assertThat(cluster.runSql(TENANT_NAME, "SELECT * FROM visits ORDER BY id"))
+                    .isEqualTo("day,id,page\n2026-01-01,2,home\n2026-01-02,3,\n");
+            assertThat(cluster.runSql(
+                            TENANT_NAME, "SELECT count(*) AS row_count, sum(length(body)) AS size FROM documents"))
+                    .isEqualTo("row_count,size\n81,%d\n".formatted(1_000_000 + 80 * 1_000_002));
+            cluster.runCommand("table", "verify", "--tenant", TENANT_NAME, "--table=documents")
+                    .requireOutput();
         }
     }
 
@@ -166,14 +204,17 @@ class StoredClusterTest {
             cluster.compactOrders(TENANT_NAME);
             cluster.runCommand("compact", "--tenant", TENANT_NAME, "--table=samples", "--wait")
                     .requireOutput();
+            cluster.runSql(TENANT_NAME, CREATE_DOCUMENTS);
             cluster.runCommand("tenant", "pause-compaction", TENANT_NAME).requireOutput();
-            cluster.runSql(TENANT_NAME, CREATE_ACCOUNTS);
+            cluster.runSql(TENANT_NAME, "DELETE FROM documents WHERE id = 7");
+            cluster.runSql(TENANT_NAME, CREATE_ACCOUNTS + ";" + CREATE_VISITS);
             changeAccounts(cluster, "flushed");
             writeRows(cluster, model, "delta");
             processes.stop();
             processes.start();
             changeAccounts(cluster, "unflushed");
             writeRows(cluster, model, "wal");
+            cluster.runSql(TENANT_NAME, EDIT_VISITS);
             for (ProcessStatus process : processes.listProcesses()) {
                 if (process.role() != Role.BLOB_SERVER) {
                     processes.signalProcess(process.name(), Signal.KILL);
