@@ -2,7 +2,7 @@
 
 **Problem.** Each shard admitted its part of a batch alone: the leader logged the parts that had credit, and the others went through their owners. 40 of 40 batches that got `RETRY_LATER`, and 8 of 120 whose node was killed, stayed half applied.
 
-**Decision.** A batch is one commit record, which the leader logs whole in one slot. Where credit is missing, it asks the owner for a grant ([protocol](../docs/internals/protocol.md#writes)).
+**Decision.** A batch is one commit record, which the leader logs whole in one slot. Where credit is missing, it asks the owner for a grant ([protocol](../docs/internals/commit-log.md#writes)).
 
 ## Options
 

@@ -3,7 +3,7 @@
 ## Problem
 
 A commit record holds at most 64 MiB, and its rows enter the memtables. Release 0.3.0 applied a larger statement in parts: an
-UPDATE that timed out left 3.85M of 10M rows changed. [protocol.md](../docs/internals/protocol.md#bulk-commits) has the mechanism that replaces
+UPDATE that timed out left 3.85M of 10M rows changed. [protocol.md](../docs/internals/commit-log.md#bulk-commits) has the mechanism that replaces
 this. The options below were compared by reasoning; only the chosen ones were built.
 
 ## Which sequences the rows get

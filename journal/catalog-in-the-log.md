@@ -2,7 +2,7 @@
 
 **Problem.** With tables and tokens in the group's catalog object, DDL and rows have no common order. Each schema change needs rounds of confirmations from every node, and rewrites an object of up to 36 MB.
 
-**Decision.** The leader of a tenant's home stream validates and logs each edit; see [the protocol](../docs/internals/protocol.md#tenant-catalogs). The sizes below are calculated, not measured.
+**Decision.** The leader of a tenant's home stream validates and logs each edit; see [the protocol](../docs/internals/commit-log.md#tenant-catalogs). The sizes below are calculated, not measured.
 
 | Question | Chosen | Rejected |
 |---|---|---|

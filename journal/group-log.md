@@ -9,7 +9,7 @@ cost $1,020 a node-month at normal load, and one dead node stalled every writer 
 ## The two designs
 
 - **Per-node log with a PUT budget and hedged PUTs**: commit `01eb678`. It was measured at `0e60c52`, its last commit.
-- **Group log**: `f107b6f` and later, specified in [docs/internals/protocol.md](../docs/internals/protocol.md#writes). Kept.
+- **Group log**: `f107b6f` and later, specified in [docs/internals/protocol.md](../docs/internals/commit-log.md#writes). Kept.
 
 Both ran on the same AMD EPYC virtual machines, one after the other, with no wrong answer. Each figure is **one run**, with
 shortened phases. Traffic passed through software tunnels with a round trip of 2 to 3 ms when idle, and the host took up to a

@@ -10,7 +10,7 @@ Model testers paused a storage node with SIGSTOP, let the client finish its work
 | `tenant create` fails over, then `tenant delete` | The tenant and its token returned in 2 of 5 pauses | A revoked node could read the newest catalog and swap it. Creation had no precondition |
 | `CREATE TABLE` is repeated, then `DROP TABLE` | 8 unusable tables returned in 6 pauses | The test for a dropped table ran before the catalog update, not in it |
 
-Each path checked the lease, but only before it acted. [protocol.md](../docs/internals/protocol.md#fenced-nodes) lists every effect and what refuses it now.
+Each path checked the lease, but only before it acted. [protocol.md](../docs/internals/ownership.md#fenced-nodes) lists every effect and what refuses it now.
 
 ## How a receiver knows
 

@@ -1,4 +1,4 @@
-# Prometheus alerting rules for one pool. docs/pool.md and docs/backpressure.md list the metrics.
+# Prometheus alerting rules for one pool. docs/metrics.md lists the metrics.
 groups:
   - name: mergepool
     rules:

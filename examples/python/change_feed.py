@@ -3,7 +3,7 @@
 Usage: MERGEPOOL_TOKEN=... python change_feed.py grpc://HOST:PORT EVENTS.jsonl
 
 Each input line is the value of one event of the table customers (id, name), as Kafka Connect's JsonConverter writes
-it. Events may be repeated and come in any order. docs/sql.md states what the source must ensure.
+it. Events may be repeated and come in any order. docs/writing.md states what the source must ensure.
 """
 
 import itertools

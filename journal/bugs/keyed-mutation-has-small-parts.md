@@ -19,7 +19,7 @@ The same statements then took 77 s.
 **Cost.** A part of 300,000 keys reserves about 40 MB while it is built, instead of 16 MiB.
 
 **Left.** Parts are smaller on small nodes and with wide keys or values, and are counted over all shards
-([SQL](../../docs/sql.md#atomicity-and-isolation)).
+([SQL](../../docs/writing.md#atomicity-and-isolation)).
 
 **Test.** `KeyedPartsTest`.
 

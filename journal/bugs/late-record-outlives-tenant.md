@@ -11,7 +11,7 @@ the pause can follow the check.
 **Fix.** Each incarnation passes the names and ids of its tenants to the next one in the process. In three passes after the
 rejoin, `LateRecordEraser` deletes the objects of those that the current catalog no longer has. It reads the catalog again
 between a listing and its DELETE. The prefix of tenant id 0 contains those of its successors, so it is deleted only while the
-name is free. docs/removing-data.md lists the cases that remain for the expiry sweep.
+name is free. docs/operations.md lists the cases that remain for the expiry sweep.
 
 **Cost.** Per pass, one catalog read, and for each deleted tenant 256 LIST requests and up to 8 catalog reads and DELETEs.
 A node that keeps its lease sends no additional request.

@@ -1,6 +1,6 @@
 # A DELETE with an IN subquery on its own table often ends with PARTLY_APPLIED under a feed
 
-**Found by** an independent model tester. It stays as [documented behaviour](../../docs/sql.md#atomicity-and-isolation), because the attempted fix loses a row.
+**Found by** an independent model tester. It stays as [documented behaviour](../../docs/writing.md#atomicity-and-isolation), because the attempted fix loses a row.
 
 **Symptom.** `DELETE FROM f WHERE n IN (SELECT n FROM f GROUP BY n HAVING count(*) > 1)` ran on 200 rows beside up to 10 upserts a second that
 changed `n`. 30 of 50 statements ended with `PARTLY_APPLIED`, against none of 25 before [subqueries selected keys](subquery-result-applies-to-newer-row.md).

@@ -9,7 +9,7 @@
 **Fix.** The catalog has a version record, as a manifest has. A node raises it before it uses a version, whether it has written or
 only read that version. A catalog below the record is read once more, because an update may lie between the two reads, and then
 fails with `CORRUPT_DATA`. The record is never above a stored catalog, so no crash causes a refusal. An operator who has only an earlier
-catalog [deletes the record](../../docs/operations.md#an-earlier-catalog). A rollback of both objects is not detected, nor one
+catalog [deletes the record](../../docs/recovery.md#an-earlier-catalog). A rollback of both objects is not detected, nor one
 before this release's first start on the bucket.
 
 **Rejected.** The leases' `confirmed_catalog_version` follows a change by up to a renewal, and only after the operations that the change

@@ -15,7 +15,7 @@ that is its content, and the next write replaces it. A scheduler's lease whose r
 **Rejected.** Replacing a record after failed reads alone. The same 503 also means that the servers with intact replicas are down, so that
 would accept a rolled-back manifest during an outage.
 
-**Remains.** An unreadable record that differs from its manifest still blocks the shard until an operator [deletes it](../../docs/operations.md#lost-objects).
+**Remains.** An unreadable record that differs from its manifest still blocks the shard until an operator [deletes it](../../docs/recovery.md#lost-objects).
 That takes a second fault, a rollback or a crash between the two writes, and nothing tells those apart. The checksum of such an object has
 65,536 values, so that one rollback in that many would pass while the record is unreadable.
 

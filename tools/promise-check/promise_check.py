@@ -1,4 +1,4 @@
-"""Records what clients send and receive, and checks the record. docs/guarantees.md describes the checks."""
+"""Records what clients send and receive, and checks the record. See docs/internals/promise-check.md."""
 
 import argparse
 import gc

@@ -2,7 +2,7 @@ package io.mergepool.common;
 
 import io.grpc.Metadata;
 
-/** What nodes and clients share about an ingest stream: a DoPut call that commits each of its batches. See docs/clients.md. */
+/** What nodes and clients share about an ingest stream: a DoPut call that commits each of its batches. See docs/writing.md. */
 public final class IngestStreams {
     /** The ingest option that selects a stream, with the value {@code true}. */
     public static final String OPTION_NAME = "commit_each_batch";

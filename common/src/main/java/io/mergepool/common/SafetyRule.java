@@ -6,7 +6,7 @@ import static io.mergepool.common.SafetyRule.Detector.TEST;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rules of docs/internals/protocol.md whose removal a test must detect. The code of each rule has one condition on its
+ * The rules of docs/internals/ whose removal a test must detect. The code of each rule has one condition on its
  * constant. Only the simulation and tests remove a rule: the product enforces all of them, always.
  */
 public enum SafetyRule {

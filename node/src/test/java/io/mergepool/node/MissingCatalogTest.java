@@ -84,7 +84,7 @@ class MissingCatalogTest {
         }
     }
 
-    /** The procedure of "An earlier catalog" in docs/operations.md. */
+    /** The procedure of "An earlier catalog" in docs/recovery.md. */
     @Test
     void startsWithEarlierCatalogOnceVersionRecordIsDeleted() throws Exception {
         try (TestGroup group = new TestGroup(directory)) {

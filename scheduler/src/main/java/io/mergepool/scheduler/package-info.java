@@ -1,2 +1,2 @@
-/** The scheduler role: assigns the pool's slots to jobs, and holds no durable state. */
+/** The scheduler role: assigns the pool's slots to jobs. */
 package io.mergepool.scheduler;

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One attempt of a statement that changes rows or the catalog, in one commit record. An INSERT, UPDATE or DELETE is a query at one
- * position, which is repeated while the leader reports a conflict. See docs/internals/protocol.md.
+ * position, which is repeated while the leader reports a conflict. See docs/internals/commit-log.md.
  */
 final class DmlExecution {
     private static final Logger LOGGER = LoggerFactory.getLogger(DmlExecution.class);

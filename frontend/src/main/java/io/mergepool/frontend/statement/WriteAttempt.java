@@ -20,7 +20,7 @@ import java.util.function.Supplier;
 
 /**
  * One attempt of an ingest or statement with a client's request id. Each attempt ends in the log, with its rows or with its final error,
- * so the leader can stop the attempts that such an error has ended; see docs/internals/protocol.md.
+ * so the leader can stop the attempts that such an error has ended; see docs/internals/commit-log.md.
  *
  * @param requestId has the fingerprint of a statement, and none for an ingest
  * @param tableName as the request spells it

@@ -28,7 +28,7 @@ import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** A node's part in its group's log streams, as a writer, a follower and a leader; see docs/internals/protocol.md. */
+/** A node's part in its group's log streams, as a writer, a follower and a leader; see docs/internals/commit-log.md. */
 public final class GroupLog implements TenantCatalogs {
     public static final int MAX_STREAM_COUNT = 16;
 

@@ -4,7 +4,7 @@ import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.ReadSet;
 import java.util.LinkedHashMap;
 
-/** The progress of a term's latest chains of records; see "Conflicts" in docs/internals/protocol.md. Leader loop only. */
+/** The progress of a term's latest chains of records; see "Conflicts" in docs/internals/commit-log.md. Leader loop only. */
 final class RecordChains {
     private static final class Chain {
         long position;

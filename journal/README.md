@@ -1,0 +1,122 @@
+# Journal
+
+Each entry records a design decision as it was made: the problem, the options with their numbers, and what failed. Entries are not
+updated when the code changes; [docs/internals](../docs/internals/README.md) describes the present. [bugs/](bugs) has one record for each bug.
+
+## Commits and reads
+
+- [A log for the group](group-log.md)
+- [Group commit](group-commit.md)
+- [One log stream for each tenant](home-streams.md)
+- [Atomic admission of blind writes](atomic-admission.md)
+- [Reading all shards at one commit position](read-positions.md)
+- [Dropping repeats at the stream's leader](deduplication-index.md)
+- [Statements as one query and one commit record](statements-as-records.md)
+- [Conflicts of statements at the leader](statement-conflicts.md)
+- [Many statements of one row](point-statements.md)
+- [Bulk commits](bulk-commits.md)
+- [Tenant catalogs in the log](catalog-in-the-log.md)
+- [ALTER TABLE without rewriting files](schema-changes.md)
+- [Dropping partitions, truncation and retention](partition-drops.md)
+- [Version column](version-column.md)
+
+## Ownership and failover
+
+- [Remote compaction and the swap protocol](swap-protocol.md)
+- [Catalog and placement](catalog-and-placement.md)
+- [Fencing a node that resumes](node-fencing.md)
+- [Shortening a storage node's failure and return](node-failover.md)
+- [Retries of store requests](store-retries.md)
+
+## Storage and files
+
+- [Read path](read-path.md)
+- [Write path of the engine](write-path.md)
+- [Key indexes and stored visibility](key-index.md)
+- [Searching written keys through small leaves](key-search.md)
+- [The block cache](block-cache.md)
+- [Batch encoding on the write path](batch-encoding.md)
+- [Page compression](page-compression.md)
+- [Pages of mostly NULL columns](sparse-columns.md)
+- [Parquet conformance](parquet-conformance.md)
+
+## Merges and the pool
+
+- [The merge kernel](merge-kernel.md)
+- [Merge policy](merge-policy.md)
+- [Overlapping short merges](merge-overlap.md)
+- [Fair shares: what decides who waits](fair-share.md)
+- [One fair share for a tenant of several groups](region-share.md)
+- [Preemption by checkpoint, or short jobs](preemption.md)
+- [Autoscaling on outstanding work](autoscaling.md)
+- [Executors on Kubernetes](kubernetes.md)
+- [Scheduler failover without durable state](scheduler-failover.md)
+- [The scheduler at ten times the design scale](scheduler-scale.md)
+- [Pool-related work on a node, and stored bytes](pool-work-on-nodes.md)
+- [Reservations and usage in the bucket](pool-records.md)
+
+## SQL and clients
+
+- [A planner of our own replaces Calcite](sql-planner.md)
+- [One columnar query engine](query-engine.md)
+- [Joins and aggregations on several nodes](distributed-joins.md)
+- [Lookups and short scans on the network threads](short-queries.md)
+- [A DECIMAL column without a declared scale](decimal-without-scale.md)
+- [Flight SQL on gRPC stubs, with stateless handles](sql-protocol.md)
+- [The PostgreSQL protocol](postgres-protocol.md)
+- [A JDBC driver that is exact or throws](jdbc-driver.md)
+- [The client and `load`](client-and-load.md)
+- [Local cluster and command start-up](local-cluster.md)
+
+## A node's CPU and memory
+
+- [One owner of a node's memory](node-memory.md)
+- [One tenant's concurrency](tenant-concurrency.md)
+- [Storage node throughput](node-throughput.md)
+- [A node's CPU for each ingested row](ingest-cpu.md)
+- [Write latency in the flash sale](write-latency.md)
+- [Thread scheduling and hand-offs on the request path](thread-scheduling.md)
+- [Isolation for aggregations that never repeat](unrepeated-aggregations.md)
+
+## The blob service
+
+- [Blob service and S3 client: the cost of a request](blob-data-path.md)
+- [Blob service: restarts on empty and old disks, and what Ratis does not do](blob-recovery.md)
+- [A blob server's failure and return](blob-failover.md)
+- [Defects of Ratis 3.3.1](ratis-defects.md)
+
+## Testing
+
+- [What the simulation found, and whether it can find anything](simulation.md)
+- [Safety rules as named switches](safety-rule-switches.md)
+- [Rule removals that were found late](rule-removal-seeds.md)
+- [An independent check of the promises](promise-check.md)
+- [Checking one commit order from outside](history-checker.md)
+- [The load generator, the checker and the fault benchmark](benchmark-harness.md)
+- [The backlog bound in `bench faults`](backlog-bound-check.md)
+- [Field bugs as tests](field-bugs.md)
+- [Why the comparison with DuckDB missed the wrong answers of 0.2.0](repeated-query-comparison.md)
+- [Tests that failed without a change](flaky-tests.md)
+- [Tests that were changed after a failure](weakened-tests.md)
+- [Triage of the failures and limits that were known in 0.2.0](known-limits.md)
+
+## Measurements
+
+- [Results up to release 0.3.0](results-0.3.0.md)
+- [The baseline](baseline.md)
+- [Runs of the flash sales with the group log and key indexes](flash-sale-runs.md)
+- [Latency on separate machines](scale-out.md)
+- [One tenant on 48 and 100 nodes](large-groups.md)
+- [Endurance](endurance.md)
+- [What offloading buys](offloading.md)
+- [ClickHouse on the flash sale](clickhouse-ingest.md)
+- [Runs of the promise check before the last fixes of 0.3.0](promise-check-runs.md)
+
+## Designs that were replaced
+
+- [Calcite plans; our own operators run](sql-execution.md)
+- [One snapshot per shard for a query](query-snapshots.md)
+- [Exactly-once requests and statements](retries.md)
+- [UPDATE and DELETE that read other rows](keyed-mutations.md)
+- [Statements beside feeds](statements-beside-feeds.md)
+- [The removal of a lease's wait was not detected](lease-confirmation-removal.md)
