@@ -22,6 +22,11 @@ import org.jspecify.annotations.Nullable;
  * columns the table has by then, so that nodes recognize the repeat.
  */
 final class LoadSender {
+    // The formats of a load's requests. The numbers are stored.
+    private static final long ONE_INGEST = 1;
+    private static final long BATCHES_WITH_DERIVED_ID = 2;
+    private static final long BATCH_WITH_USER_ID = 3;
+
     private final MergepoolClient client;
     private final BackpressureRetries retries;
     private final String tableName;
@@ -61,8 +66,13 @@ final class LoadSender {
                                     + " To store all its rows again, pass another --producer-id")
                             .formatted(producerId, tableName));
         }
-        if (!tryRepeatPreviousRelease(producerId, contentHash)) {
+        // A statement may use producerId later, so every run follows the first one's choice.
+        long format = recordIfAbsent(
+                deriveProducerId("load-format-", producerId, contentHash), selectFormat(producerId, contentHash));
+        if (format == ONE_INGEST) {
             sendIngest(deriveProducerId("load-all-", producerId, contentHash));
+        } else {
+            sendBatches(format == BATCH_WITH_USER_ID ? producerId : deriveProducerId("load-", producerId, contentHash));
         }
     }
 
@@ -75,24 +85,24 @@ final class LoadSender {
                 1));
     }
 
-    /**
-     * Sends the requests of 0.3.0 if it may have sent some of them. It committed each batch by itself, ignored dropped columns,
-     * and sent a load of one batch under {@code producerId} itself.
-     */
-    private boolean tryRepeatPreviousRelease(String producerId, HashCode contentHash) throws IOException {
-        long rowLimit = rows.computeBatchRowLimit(0);
-        String derivedId = deriveProducerId("load-", producerId, contentHash);
-        boolean hasDerivedId = hasStoredBatch(derivedId);
-        if (!hasDerivedId && !(hasStoredBatch(producerId) && rows.fitsInOneBatch(rowLimit))) {
-            return false;
+    /** Selects the requests of 0.3.0 if it may have sent some of them. */
+    private long selectFormat(String producerId, HashCode contentHash) throws IOException {
+        if (hasStoredBatch(deriveProducerId("load-", producerId, contentHash))) {
+            return BATCHES_WITH_DERIVED_ID;
         }
-        Iterator<VectorSchemaRoot> batches = readBatches(rowLimit);
+        return hasStoredBatch(producerId) && rows.fitsInOneBatch(rows.computeBatchRowLimit(0))
+                ? BATCH_WITH_USER_ID
+                : ONE_INGEST;
+    }
+
+    /** Sends the requests of 0.3.0, which committed each batch by itself and ignored dropped columns. */
+    private void sendBatches(String producerId) {
+        Iterator<VectorSchemaRoot> batches = readBatches(rows.computeBatchRowLimit(0));
         for (long count = 1; batches.hasNext(); count++) {
             VectorSchemaRoot batch = batches.next();
             long batchNumber = count;
             try {
-                retries.runRequest(
-                        () -> client.ingest(tableName, batch, hasDerivedId ? derivedId : producerId, batchNumber));
+                retries.runRequest(() -> client.ingest(tableName, batch, producerId, batchNumber));
             } catch (MergepoolException error) {
                 throw batchNumber == 1
                         ? error
@@ -103,7 +113,6 @@ final class LoadSender {
                                 error);
             }
         }
-        return true;
     }
 
     private Iterator<VectorSchemaRoot> readBatches(long rowLimit) {

@@ -97,6 +97,19 @@ class LoadRerunTest {
     }
 
     @Test
+    void recognizesRepeatOfLoadWhoseProducerIdAStatementHasUsed() throws IOException {
+        String tenantName = createEventsWithDroppedColumns(0, 0);
+        Path file = Files.writeString(directory.resolve("events.csv"), "id\n1\n2\n");
+        for (int runIndex = 0; runIndex < 2; runIndex++) {
+            loadEvents(tenantName, file);
+            cluster.runCommand("sql", "--tenant", tenantName, "--producer-id=job", "DELETE FROM events WHERE id = 1")
+                    .requireOutput();
+        }
+
+        assertThat(runSql(tenantName, "SELECT id FROM events")).isEqualTo("id\n2\n");
+    }
+
+    @Test
     void recognizesRepeatOfLoadAfterTableRename() throws IOException {
         assertRerunIsSkipped(0, 1, "ALTER TABLE events RENAME TO renamed", "renamed");
     }
