@@ -10,9 +10,9 @@ this. The options below were compared by reasoning; only the chosen ones were bu
 
 | Option | Result |
 |---|---|
-| Those at the commit record, through an offset in the file's metadata | Rejected. Rows that lose to a feed would need stored deletion vectors, computed for all rows while the shard waits |
+| Those at the commit record, through an offset in the file's metadata | Chosen for blind rows without a version column, which lose to no earlier write. Other rows would need stored deletion vectors, computed while the shard waits |
 | A large range, reserved before the statement is evaluated | Rejected. The memtable indexes its chunks by sequence and keeps 32 bits of some, so a gap costs memory. The snapshot would also have to be exactly at the begin record |
-| The exact number, reserved after staging | Chosen. Later feed rows win by their sequences. Earlier ones are found by one pass over the staged rows, which is skipped if the shard had no write since the snapshot |
+| The exact number, reserved after staging | Chosen for all other rows. At first it served blind rows too, which [broke the commit order](bugs/bulk-ingest-precedes-concurrent-writes.md). Later feed rows win by their sequences. Earlier ones are found by one pass over the staged rows, which is skipped if the shard had no write since the snapshot |
 
 ## How the files become visible
 
@@ -44,6 +44,13 @@ A feed's row after the begin record has a higher sequence even if its version is
 | Compare the feed's rows with the staged ones | Rejected. An abort would lose acknowledged rows |
 | Resolve visibility by version | Rejected. Every merge and the recovery order rows by sequence |
 | At the commit record, write the winning sorted rows again | Chosen. The cost follows the rows written since the begin record, and a feed whose versions are higher searches no key. Reads and writes of the shard wait meanwhile |
+
+## Tombstone expiry
+
+A staged row is compared with the stored versions after the begin record. If a tombstone that rejected it expired before the commit
+record, a feed could insert a still lower version, which the staged row would have had to replace. Owners therefore ignore logged
+expiries while the manifest has a reservation. That changes only at a swap between two entries, so every replay agrees, and a retention
+is only a minimum. The retention of the staged tombstones starts again at the commit record.
 
 ## Short statements
 

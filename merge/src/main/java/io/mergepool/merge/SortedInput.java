@@ -254,7 +254,8 @@ final class SortedInput implements RowSlice {
             return reader;
         }
         requestMetadata();
-        BaseFileReader opened = describeErrors(() -> BaseFileReader.openForSinglePass(source, layout));
+        BaseFileReader opened =
+                describeErrors(() -> BaseFileReader.openForSinglePass(source, layout, metadata.getSequenceOffset()));
         if (opened.getRowCount() != metadata.getRowCount()
                 || KeyCodec.compareKeys(opened.getPageFirstKeys(), 0, unplannedKey) != 0) {
             throw new MergepoolException(

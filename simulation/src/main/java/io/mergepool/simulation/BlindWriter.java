@@ -13,6 +13,7 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.TableWrite;
 import io.mergepool.protocol.TenantPolicy;
 import io.mergepool.shard.ShardHost;
+import io.mergepool.shard.bulk.BulkCommit;
 import io.mergepool.shard.ledger.CommitRecords;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -104,6 +105,28 @@ final class BlindWriter {
 
     CompletableFuture<CommitOutcome> commitRows(Map<ShardId, byte[]> rowsByShard, @Nullable RequestId requestId) {
         return commitRows(rowsByShard, requestId, Duration.ofDays(1));
+    }
+
+    /** Has the pool sort the rows of {@code request}, as if they exceeded one record. */
+    CompletableFuture<CommitOutcome> commitBulkRows(int streamIndex, CommitRequest request) {
+        BulkCommit commit =
+                host.createBulkCommit(streamIndex, request.getRecord().getTenantName());
+        CommitRequest.Builder header = request.toBuilder();
+        for (TableWrite.Builder write : header.getWritesBuilderList()) {
+            ShardId.Builder shard = ShardId.newBuilder().setTableId(write.getTableId());
+            for (ShardBatch.Builder batch : write.getBatchesBuilderList()) {
+                var _ = commit.stageRows(
+                        shard.setShardIndex(batch.getShardIndex()).build(),
+                        List.of(batch.getRows().toByteArray()));
+                batch.clearRows();
+            }
+        }
+        return commit.commitRows(
+                        header.build(),
+                        cluster.table.schema().versioning() != null,
+                        () -> {},
+                        record -> host.commitRecord(streamIndex, record, _ -> {}))
+                .whenComplete((_, _) -> commit.close());
     }
 
     /** Completes when the rows are durable, and visible in {@code shard}, which this node must serve. */

@@ -243,7 +243,7 @@ final class BucketChecker implements SimulatedBucket.Listener {
             added.removeIf(file -> markedNames.contains(file.getName()));
         }
         long flushedSequence = history.manifest.getFlushedSequence();
-        List<FileMetadata> bulkFiles = history.manifest.getBulk().getSortedFilesList();
+        Set<String> bulkNames = KeyRanges.getNames(history.manifest.getBulk().getSortedFilesList());
         LedgerStates.listRunNames(history.manifest.getLedger()).forEach(liveNames::remove);
         for (String name : LedgerStates.listRunNames(manifest.getLedger())) {
             liveNames.add(name);
@@ -288,7 +288,7 @@ final class BucketChecker implements SimulatedBucket.Listener {
                     && added.stream()
                             .anyMatch(other -> other.getKind() == FileKind.DELTA
                                     && other.getMinSequence() <= file.getMinSequence()));
-            if (added.removeAll(bulkFiles)) {
+            if (added.removeIf(file -> bulkNames.contains(file.getName()))) {
                 TestTable.applyChanges(history.rows, history.expectedBulkChanges);
                 history.expectedBulkChanges.clear();
                 simulator.recordEvent("bulk commit applied", "");

@@ -16,7 +16,6 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.TableRead;
 import io.mergepool.protocol.TableWrite;
 import io.mergepool.query.ConflictPolicy;
-import io.mergepool.shard.bulk.BulkCommit;
 import io.mergepool.shard.catalog.StreamCatalog;
 import io.mergepool.shard.catalog.TenantCatalogs;
 import io.mergepool.simulation.TestTable.Row;
@@ -197,7 +196,9 @@ final class SimulatedStatement {
     }
 
     CompletableFuture<CommitOutcome> commitRequest(CommitRequest request) {
-        return (usesBulkCommit && request.getWritesCount() > 0 ? commitBulkRows(request) : commitRecord(request))
+        return (usesBulkCommit && request.getWritesCount() > 0
+                        ? coordinator.writer.commitBulkRows(streamIndex, request)
+                        : commitRecord(request))
                 .whenComplete((_, error) -> {
                     if (error != null && isConflict(error)) {
                         cluster.simulator.recordEvent("statement conflict", "");
@@ -208,24 +209,6 @@ final class SimulatedStatement {
 
     private CompletableFuture<CommitOutcome> commitRecord(CommitRequest request) {
         return coordinator.host.commitRecord(streamIndex, request, _ -> {});
-    }
-
-    private CompletableFuture<CommitOutcome> commitBulkRows(CommitRequest request) {
-        BulkCommit commit = coordinator.host.createBulkCommit(
-                streamIndex, request.getRecord().getTenantName());
-        CommitRequest.Builder header = request.toBuilder();
-        for (TableWrite.Builder write : header.getWritesBuilderList()) {
-            ShardId.Builder shard = ShardId.newBuilder().setTableId(write.getTableId());
-            for (ShardBatch.Builder batch : write.getBatchesBuilderList()) {
-                var _ = commit.stageRows(
-                        shard.setShardIndex(batch.getShardIndex()).build(),
-                        List.of(batch.getRows().toByteArray()));
-                batch.clearRows();
-            }
-        }
-        return commit.commitRows(
-                        header.build(), cluster.table.schema().versioning() != null, () -> {}, this::commitRecord)
-                .whenComplete((_, _) -> commit.close());
     }
 
     static boolean isConflict(Throwable error) {

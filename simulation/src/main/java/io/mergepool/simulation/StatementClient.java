@@ -225,6 +225,11 @@ final class StatementClient implements Client {
                 node -> {
                     CommitRequest.Builder request = requestFactory.apply(node);
                     request.getRecordBuilder().setOutcome(outcome);
+                    if (request.getWritesCount() > 0 && simulator.drawBoolean(bulkProbability / 3)) {
+                        simulator.recordEvent("blind bulk commit sent", "");
+                        return node.writer.commitBulkRows(
+                                cluster.homeStreams.applyAsInt(shards.getFirst()), request.build());
+                    }
                     return node.editor.commitRequest(shards.getFirst(), request);
                 },
                 acknowledgementHandler);

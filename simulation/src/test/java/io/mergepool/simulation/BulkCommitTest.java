@@ -32,6 +32,7 @@ import io.mergepool.simulation.TestTable.Row;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.testsupport.DetectsRemoval;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -135,14 +136,20 @@ class BulkCommitTest {
         }
     }
 
+    private static final Duration SHORT_RETENTION = Duration.ofSeconds(30);
+
     private ScriptedCluster script = new ScriptedCluster();
     private Simulator simulator = script.simulator;
     private long lastBatchNumber;
 
     private void useVersionColumn() {
+        useVersionColumn(Duration.ofDays(1));
+    }
+
+    private void useVersionColumn(Duration tombstoneRetention) {
         script = new ScriptedCluster(
                 new BacklogBound(1_000_000, 1L << 30, 10_000),
-                TestTable.createTable(TestTable.Layout.PARTITIONED_BY_FIRST_KEY).addVersioning(Duration.ofDays(1)));
+                TestTable.createTable(TestTable.Layout.PARTITIONED_BY_FIRST_KEY).addVersioning(tombstoneRetention));
         simulator = script.simulator;
     }
 
@@ -244,6 +251,95 @@ class BulkCommitTest {
         bulk.logCommitRecord(record);
 
         verifyRows();
+    }
+
+    @DetectsRemoval(SafetyRule.BLIND_BULK_ROWS_FOLLOW_EARLIER_WRITES)
+    void appliesBlindRowsAfterWritesBeforeCommitRecord() {
+        commitFeed(script.createUpserts(1, 1, 2, 3));
+        Bulk bulk = new Bulk(script.owner).stageUpserts(2, 1, 2, 3, 4).stageRows(SHARD, createTombstone(5));
+        CommitRequest record = bulk.sortRows();
+        commitFeed(script.createUpserts(7, 1, 5, 6));
+        commitFeed(createTombstone(2));
+        script.compactFully();
+        commitFeed(script.createUpserts(7, 3));
+        assertThat(readRows()).isEqualTo(script.expectedRows);
+
+        expectUpserts(2, 1, 2, 3, 4);
+        expectChanges(TestTable.listChanges(createTombstone(5)));
+        bulk.logCommitRecord(record);
+        assertThat(readRows()).isEqualTo(script.expectedRows);
+        commitFeed(script.createUpserts(8, 4));
+
+        verifyRows();
+    }
+
+    @DetectsRemoval(SafetyRule.BLIND_BULK_ROWS_WIN_EQUAL_VERSIONS)
+    void appliesBlindRowsAfterEqualVersionsBeforeCommitRecord() {
+        useVersionColumn();
+        Bulk bulk = new Bulk(script.owner).stageUpserts(6, 1, 2, 3);
+        CommitRequest record = bulk.sortRows();
+        commitFeed(
+                createBatch(List.of(new Write(1, 6, 9, false), new Write(2, 6, 0, true), new Write(3, 7, 9, false))));
+
+        expectUpserts(6, 1);
+        bulk.logCommitRecord(record);
+
+        assertThat(readRows()).isEqualTo(script.expectedRows);
+    }
+
+    @Test
+    void appliesStatementBeforeEqualVersionAfterBeginRecord() {
+        useVersionColumn();
+        commitFeed(script.createUpserts(5, 1, 2));
+        Bulk bulk = new Bulk(script.owner).takeSnapshot(BlindWriteRule.REFUSE).stageUpserts(6, 1, 2);
+        CommitRequest record = bulk.sortRows();
+        commitFeed(createBatch(List.of(new Write(1, 6, 9, false))));
+
+        expectUpserts(6, 2);
+        bulk.logCommitRecord(record);
+
+        assertThat(readRows()).isEqualTo(script.expectedRows);
+    }
+
+    /** After an expiry before the commit record, version 3 would be accepted, and the staged version 5 would have to replace it. */
+    @DetectsRemoval(SafetyRule.RESERVATION_SUSPENDS_TOMBSTONE_EXPIRY)
+    void expiresNoTombstoneBetweenBeginAndCommitRecord() {
+        useVersionColumn(SHORT_RETENTION);
+        commitFeed(createBatch(List.of(new Write(1, 9, 0, true))));
+        Bulk bulk = new Bulk(script.owner).stageUpserts(5, 1, 2);
+        CommitRequest record = bulk.sortRows();
+        simulator.advanceTime(SHORT_RETENTION.multipliedBy(2));
+        moveShard("second");
+        simulator.advanceTime(SHORT_RETENTION.multipliedBy(2));
+        simulator.waitForResult(script.commitRows(script.createUpserts(3, 1)));
+
+        expectUpserts(5, 2);
+        bulk.logCommitRecord(record);
+        assertThat(readRows()).isEqualTo(script.expectedRows);
+
+        simulator.advanceTime(SHORT_RETENTION.multipliedBy(2));
+        commitFeed(script.createUpserts(3, 1));
+        assertThat(readRows()).isEqualTo(script.expectedRows);
+    }
+
+    @DetectsRemoval(SafetyRule.BULK_TOMBSTONE_RETENTION_STARTS_AT_COMMIT)
+    void retainsTombstoneFromCommitRecordOn() {
+        useVersionColumn(SHORT_RETENTION);
+        Bulk bulk = new Bulk(script.owner).stageRows(SHARD, createBatch(List.of(new Write(1, 9, 0, true))));
+        CommitRequest record = bulk.sortRows();
+        commitFeed(script.createUpserts(1, 2));
+        simulator.advanceTime(SHORT_RETENTION.multipliedBy(2));
+        // Its flush stores the ledger's clock.
+        commitFeed(script.createUpserts(2, 2));
+        bulk.logCommitRecord(record);
+
+        simulator.advanceTime(SHORT_RETENTION.minusSeconds(2));
+        simulator.waitForResult(script.commitRows(script.createUpserts(3, 1)));
+        assertThat(readRows()).isEqualTo(script.expectedRows);
+
+        simulator.advanceTime(SHORT_RETENTION);
+        commitFeed(script.createUpserts(3, 1));
+        assertThat(readRows()).isEqualTo(script.expectedRows);
     }
 
     @DetectsRemoval(SafetyRule.STAGED_ROWS_SKIP_CHANGED_KEYS)
@@ -496,7 +592,7 @@ class BulkCommitTest {
                 writes.stream().map(Write::toChange).toList(), index -> writes.get(index).version);
     }
 
-    /** A feed, merges and moves surround each record. The bulk commit's rows apply as if they were in its begin record. */
+    /** A feed, merges and moves surround each record. The bulk commit's rows apply as if they were in its commit record. */
     @ParameterizedTest
     @MethodSource("listSeeds")
     void equalsReferenceBesideRandomFeed(int seed) {
@@ -511,17 +607,12 @@ class BulkCommitTest {
                 .toList();
         BinaryOperator<Write> selectWinner = (earlier, later) ->
                 hasVersionColumn && Write.VERSION_ORDER.compare(earlier, later) > 0 ? earlier : later;
-        // With and without the rows of the open bulk commit.
-        Map<Long, Write> finalWrites = new TreeMap<>();
         Map<Long, Write> visibleWrites = new TreeMap<>();
         Runnable runFeed = () -> {
             for (int count = random.nextInt(4); count > 0; count--) {
                 List<Write> writes = createWrites.get();
                 simulator.waitForResult(script.commitRows(createBatch(writes)));
-                writes.forEach(write -> {
-                    finalWrites.merge(write.id, write, selectWinner);
-                    visibleWrites.merge(write.id, write, selectWinner);
-                });
+                writes.forEach(write -> visibleWrites.merge(write.id, write, selectWinner));
                 TestTable.applyChanges(
                         script.expectedRows,
                         visibleWrites.values().stream().map(Write::toChange).toList());
@@ -537,18 +628,19 @@ class BulkCommitTest {
         for (int round = 0; round < 3; round++) {
             runFeed.run();
             Bulk bulk = new Bulk(script.owner);
+            List<Write> stagedWrites = new ArrayList<>();
             for (int count = random.nextInt(1, 4); count > 0; count--) {
                 List<Write> writes = createWrites.get();
                 bulk.stageRows(SHARD, createBatch(writes));
-                writes.forEach(write -> finalWrites.merge(write.id, write, selectWinner));
+                stagedWrites.addAll(writes);
             }
             CompletableFuture<CommitRequest> preparation = bulk.logBeginRecord();
             runFeed.run();
             CommitRequest record = runJobsUntilDone(preparation);
             runFeed.run();
-            expectChanges(finalWrites.values().stream().map(Write::toChange).toList());
+            stagedWrites.forEach(write -> visibleWrites.merge(write.id, write, selectWinner));
+            expectChanges(visibleWrites.values().stream().map(Write::toChange).toList());
             bulk.logCommitRecord(record);
-            visibleWrites.putAll(finalWrites);
             assertThat(readRows()).isEqualTo(script.expectedRows);
         }
 
@@ -612,7 +704,7 @@ class BulkCommitTest {
         commitFeed(script.createUpserts(7, 2));
 
         assertThat(statement).isNotDone();
-        expectUpserts(2, 1);
+        expectUpserts(2, 1, 2);
         attempt.installResult();
         simulator.waitForResult(outcome);
         assertConflict(() -> simulator.waitForResult(statement));

@@ -44,6 +44,7 @@ class RandomScenarioTest {
                         "table truncated",
                         "column added",
                         "bulk commit applied",
+                        "blind bulk commit sent",
                         "read of unloaded shard",
                         "late row sent",
                         "row rejected by tombstone",

@@ -36,20 +36,27 @@ public final class BaseFileReader {
     private final RandomAccessSource source;
     private final BaseFileLayout layout;
     private final FileIndex index;
+    private final long sequenceOffset;
     private final KeyCodec keyCodec;
     private final StatisticsReader statistics;
     private final boolean shouldCacheDictionaries;
     private final AtomicReferenceArray<SoftReference<ColumnVector>> dictionaries;
 
-    private BaseFileReader(RandomAccessSource source, BaseFileLayout layout, boolean shouldCacheDictionaries) {
-        this(source, layout, new FileIndex(source, layout), shouldCacheDictionaries);
+    private BaseFileReader(
+            RandomAccessSource source, BaseFileLayout layout, long sequenceOffset, boolean shouldCacheDictionaries) {
+        this(source, layout, new FileIndex(source, layout), sequenceOffset, shouldCacheDictionaries);
     }
 
     private BaseFileReader(
-            RandomAccessSource source, BaseFileLayout layout, FileIndex index, boolean shouldCacheDictionaries) {
+            RandomAccessSource source,
+            BaseFileLayout layout,
+            FileIndex index,
+            long sequenceOffset,
+            boolean shouldCacheDictionaries) {
         this.source = source;
         this.layout = layout;
         this.index = index;
+        this.sequenceOffset = sequenceOffset;
         this.keyCodec = layout.createKeyCodec();
         this.statistics = new StatisticsReader(index, layout);
         this.shouldCacheDictionaries = shouldCacheDictionaries;
@@ -59,22 +66,33 @@ public final class BaseFileReader {
 
     /** Reads the metadata. Dictionaries are read on first use and kept while the heap has room. */
     public static BaseFileReader open(RandomAccessSource source, TableSchema schema) {
-        return new BaseFileReader(source, BaseFileLayout.create(schema), true);
+        return open(source, schema, 0);
+    }
+
+    /** @param sequenceOffset is added to the values of the sequence column, but not to its statistics */
+    public static BaseFileReader open(RandomAccessSource source, TableSchema schema, long sequenceOffset) {
+        return new BaseFileReader(source, BaseFileLayout.create(schema), sequenceOffset, true);
     }
 
     /** Like {@link #open}, but only cursors keep dictionaries. */
-    public static BaseFileReader openForSinglePass(RandomAccessSource source, BaseFileLayout layout) {
-        return new BaseFileReader(source, layout, false);
+    public static BaseFileReader openForSinglePass(
+            RandomAccessSource source, BaseFileLayout layout, long sequenceOffset) {
+        return new BaseFileReader(source, layout, sequenceOffset, false);
     }
 
     /** Returns a reader of the same file for {@code schema}, which may have more added columns. Reads nothing. */
     public BaseFileReader createCopy(RandomAccessSource newSource, TableSchema schema) {
         BaseFileLayout newLayout = BaseFileLayout.create(schema);
-        return new BaseFileReader(newSource, newLayout, new FileIndex(index, newLayout), shouldCacheDictionaries);
+        return new BaseFileReader(
+                newSource, newLayout, new FileIndex(index, newLayout), sequenceOffset, shouldCacheDictionaries);
     }
 
     public int getSequenceColumnIndex() {
         return layout.sequenceColumnIndex();
+    }
+
+    long getValueOffset(int columnIndex) {
+        return columnIndex == layout.sequenceColumnIndex() ? sequenceOffset : 0;
     }
 
     public int getDeletedColumnIndex() {

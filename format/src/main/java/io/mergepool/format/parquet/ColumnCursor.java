@@ -17,6 +17,7 @@ public final class ColumnCursor {
     private final int columnIndex;
     private final ColumnType type;
     private final PageDecoder page;
+    private final long valueOffset;
     private final ColumnBuffer.CodeTranslation translation = new ColumnBuffer.CodeTranslation();
     private int rowIndex;
     private int pageStartRow;
@@ -29,6 +30,7 @@ public final class ColumnCursor {
         this.columnIndex = columnIndex;
         this.type = type;
         this.page = page;
+        this.valueOffset = reader.getValueOffset(columnIndex);
     }
 
     /** Sets the next row to read. Reads nothing by itself. */
@@ -84,6 +86,7 @@ public final class ColumnCursor {
     private void decodePartInto(ColumnBuffer buffer, int partCount) {
         int dataStart = page.getDataPosition();
         int firstValue = page.readInto(buffer, partCount, getLongEntries());
+        addValueOffset(buffer.getValues(), firstValue, partCount);
         if (page.hasCodes() && dictionary instanceof BytesVector entries) {
             buffer.importCodes(firstValue, entries, translation);
         } else if (type.isBytes()) {
@@ -135,7 +138,17 @@ public final class ColumnCursor {
 
     private void readPart(long[] values, boolean @Nullable [] nulls, int offset, int count) {
         page.read(values, nulls, offset, count, getLongEntries());
+        addValueOffset(values, offset, count);
         rowIndex += count;
+    }
+
+    /** Only the sequence column has an offset, and it has no NULL. */
+    private void addValueOffset(long[] values, int start, int count) {
+        if (valueOffset != 0) {
+            for (int index = start; index < start + count; index++) {
+                values[index] += valueOffset;
+            }
+        }
     }
 
     private long @Nullable [] getLongEntries() {

@@ -8,7 +8,6 @@ import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
-import io.mergepool.shard.compaction.KeyRanges;
 import io.mergepool.shard.ownership.OwnedShard;
 import io.mergepool.shard.ownership.StoredManifest;
 import io.mergepool.shard.wal.LogPosition;
@@ -81,7 +80,8 @@ public final class BulkApplier implements ShardLog.Subscriber {
                     manifest ->
                             BulkManifests.reserveSequences(manifest, delivery.position.firstSlot(), step.getBegin()),
                     () -> {
-                        applier.skipSequences(KeyRanges.sumRows(step.getBegin().getFilesList()));
+                        applier.skipSequences(
+                                BulkManifests.countReservedSequences(shard.getManifest(), step.getBegin()));
                         resumeDeliveries();
                     });
         } else if (step.hasCommittedBeginSlot()) {
@@ -95,7 +95,7 @@ public final class BulkApplier implements ShardLog.Subscriber {
         }
     }
 
-    /** The files' sequences are below those of published rows, so their visibility is resolved by opening the shard again. */
+    /** The visibility of the files is resolved by opening the shard again. */
     private void applyCommit(long beginSlot) {
         Manifest manifest = shard.getManifest();
         if (isStopped) {
@@ -143,6 +143,8 @@ public final class BulkApplier implements ShardLog.Subscriber {
         if (isStopped) {
             return;
         }
+        // The waiting entries depend on whether the manifest has a reservation, and its listener runs only later.
+        applier.handleManifestChange();
         shard.getCollector().requestSweep();
         List<Delivery> finished = new ArrayList<>(List.of(waitingDeliveries.removeFirst()));
         while (!waitingDeliveries.isEmpty()

@@ -138,8 +138,9 @@ public final class BulkCommit implements AutoCloseable {
 
     private CommitRequest createBeginRecord(CommitRequest header, boolean hasVersionColumns) {
         Map<ShardId, StagedRows.Builder> rowsByShard = new HashMap<>();
-        filesByShard.forEach((shard, files) ->
-                rowsByShard.put(shard, StagedRows.newBuilder().setBulkId(bulkId).addAllFiles(files)));
+        filesByShard.forEach((shard, files) -> rowsByShard.put(
+                shard,
+                StagedRows.newBuilder().setBulkId(bulkId).addAllFiles(files).setIsBlind(!header.hasReadSet())));
         ReadSet.BlindWriteRule rule = header.getReadSet().getBlindWriteRule();
         for (TableWrite write : header.getWritesList()) {
             ShardId.Builder id = ShardId.newBuilder().setTableId(write.getTableId());
@@ -169,7 +170,7 @@ public final class BulkCommit implements AutoCloseable {
         return request.build();
     }
 
-    /** The begin record had no conflict, and later blind writes have higher sequences, so only later statements conflict. */
+    /** The begin record had no conflict, and the owners order the rows against later blind writes, so only later statements conflict. */
     private CommitRequest createCommitRecord(CommitRequest header, long beginSlot) {
         return header.toBuilder()
                 .clearWrites()

@@ -2,6 +2,7 @@ package io.mergepool.shard.bulk;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.BulkReservation;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.Manifest;
@@ -9,6 +10,7 @@ import io.mergepool.protocol.StagedRows;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.compaction.KeyRanges;
+import io.mergepool.shard.compaction.TombstoneRetention;
 import io.mergepool.shard.ownership.StoredManifest;
 import java.util.List;
 
@@ -16,7 +18,21 @@ import java.util.List;
 public final class BulkManifests {
     private BulkManifests() {}
 
-    /** Returns the first reserved sequence, or Long.MAX_VALUE if {@code manifest} has no reservation. */
+    /**
+     * Returns whether the rows of the reservation get their sequences at the commit record. With a version column they cannot,
+     * because they would then hide the higher versions that were written meanwhile.
+     */
+    private static boolean defersSequences(Manifest manifest, StagedRows rows) {
+        return rows.getIsBlind()
+                && !manifest.getSchema().hasVersioning()
+                && SafetyRule.BLIND_BULK_ROWS_FOLLOW_EARLIER_WRITES.isEnforced();
+    }
+
+    static long countReservedSequences(Manifest manifest, StagedRows rows) {
+        return defersSequences(manifest, rows) ? 0 : KeyRanges.sumRows(rows.getFilesList());
+    }
+
+    /** Returns the first sequence of the staged rows, or Long.MAX_VALUE if {@code manifest} has no reservation. */
     public static long getFirstReservedSequence(Manifest manifest) {
         return manifest.hasBulk() ? manifest.getBulk().getRows().getFiles(0).getMinSequence() : Long.MAX_VALUE;
     }
@@ -48,7 +64,7 @@ public final class BulkManifests {
                         .setMaxSequence(offset + file.getMaxSequence()));
         return manifest.toBuilder()
                 .setBulk(BulkReservation.newBuilder().setBeginSlot(beginSlot).setRows(reserved))
-                .setFlushedSequence(offset + KeyRanges.sumRows(rows.getFilesList()))
+                .setFlushedSequence(offset + countReservedSequences(manifest, rows))
                 .build();
     }
 
@@ -63,8 +79,13 @@ public final class BulkManifests {
 
     /** @param repeatedFiles the result of the {@link HiddenVersionWriter} */
     static Manifest commitReservation(Manifest manifest, List<FileMetadata> repeatedFiles) {
+        if (defersSequences(manifest, manifest.getBulk().getRows())) {
+            return appendSortedFiles(manifest);
+        }
         Manifest.Builder result =
-                manifest.toBuilder().clearBulk().addAllFiles(manifest.getBulk().getSortedFilesList());
+                TombstoneRetention.restartRetention(manifest, getFirstReservedSequence(manifest)).toBuilder()
+                        .clearBulk()
+                        .addAllFiles(manifest.getBulk().getSortedFilesList());
         // Such a checkpoint claims to reflect the reserved sequences.
         if (manifest.getVisibility().getMaxSequence() >= getFirstReservedSequence(manifest)) {
             result.clearVisibility();
@@ -74,5 +95,19 @@ public final class BulkManifests {
             committed = StoredManifest.addDeltaFile(committed, file);
         }
         return committed;
+    }
+
+    /** Makes the sorted files live, with the sequences after flushed_sequence. */
+    private static Manifest appendSortedFiles(Manifest manifest) {
+        long offset = manifest.getFlushedSequence() + 1 - getFirstReservedSequence(manifest);
+        Manifest.Builder result =
+                manifest.toBuilder().clearBulk().setFlushedSequence(getLastReservedSequence(manifest) + offset);
+        for (FileMetadata file : manifest.getBulk().getSortedFilesList()) {
+            result.addFiles(file.toBuilder()
+                    .setSequenceOffset(offset)
+                    .setMinSequence(file.getMinSequence() + offset)
+                    .setMaxSequence(file.getMaxSequence() + offset));
+        }
+        return result.build();
     }
 }

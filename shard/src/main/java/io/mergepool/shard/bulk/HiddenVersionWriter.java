@@ -18,8 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /**
- * Copies into new delta files the sorted rows of a reservation that a later blind write with a lower version would hide. That
- * write was not compared with them, because they might have been aborted.
+ * Copies into new delta files the sorted rows of a reservation that a later blind write would hide wrongly: it has a lower
+ * version or, if the sorted rows are blind, an equal one. That write was not compared with them, because they might have been aborted.
  */
 final class HiddenVersionWriter {
     private static final long TARGET_FILE_BYTES = 8L << 20;
@@ -37,6 +37,7 @@ final class HiddenVersionWriter {
         this.isNeeded = isNeeded;
         this.finder = new HiddenVersionFinder(
                 TableSchema.fromMessage(manifest.getSchema()),
+                manifest.getBulk().getRows().getIsBlind() && SafetyRule.BLIND_BULK_ROWS_WIN_EQUAL_VERSIONS.isEnforced(),
                 context.environment.fileCache(),
                 context.environment.pageCache());
         this.memory = context.environment.memory().createReservation(manifest.getTenantName(), MemoryUse.LOG);

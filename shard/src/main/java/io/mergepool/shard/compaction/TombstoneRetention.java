@@ -3,6 +3,7 @@ package io.mergepool.shard.compaction;
 import com.google.common.primitives.Longs;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.Manifest;
+import io.mergepool.protocol.ManifestOrBuilder;
 import io.mergepool.protocol.SequenceExpiry;
 import io.mergepool.shard.bulk.BulkManifests;
 import java.time.Duration;
@@ -31,15 +32,47 @@ public final class TombstoneRetention {
     }
 
     /**
-     * Returns whether a shard without writes needs a flush: a retention has passed, or a restart would set the clock back by
-     * more than {@link #MAX_FLUSH_INTERVAL}.
+     * Returns whether a shard without writes needs a flush: a retention has passed, that of a bulk commit's rows has not
+     * started, or a restart would set the clock back by more than {@link #MAX_FLUSH_INTERVAL}.
      */
     public static boolean isFlushDue(Manifest manifest, long nowMillis) {
+        if (!manifest.getSchema().hasVersioning() || isExpirySuspended(manifest)) {
+            return false;
+        }
+        if (getCoveredSequence(manifest) < manifest.getFlushedSequence()) {
+            return true;
+        }
         return manifest.getSequenceExpiriesCount() > 0
                 && nowMillis
                         >= Math.min(
                                 manifest.getSequenceExpiries(0).getExpiryMillis(),
                                 manifest.getLedger().getClockMillis() + MAX_FLUSH_INTERVAL.toMillis());
+    }
+
+    /**
+     * Returns whether logged expiries are ignored. A key's version then never falls between the begin record and the commit
+     * record of a bulk commit, so a staged row that is late at the first is also late at the second.
+     */
+    public static boolean isExpirySuspended(Manifest manifest) {
+        return manifest.hasBulk() && SafetyRule.RESERVATION_SUSPENDS_TOMBSTONE_EXPIRY.isEnforced();
+    }
+
+    /** Makes the next flush start the retention of the rows from {@code firstSequence} on again. */
+    public static Manifest restartRetention(Manifest manifest, long firstSequence) {
+        return manifest.toBuilder()
+                .clearSequenceExpiries()
+                .addAllSequenceExpiries(manifest.getSequenceExpiriesList().stream()
+                        .filter(expiry -> expiry.getSequence() < firstSequence
+                                || SafetyRule.BULK_TOMBSTONE_RETENTION_STARTS_AT_COMMIT.isRemoved())
+                        .toList())
+                .build();
+    }
+
+    /** Returns the sequence up to which the retention has started. */
+    private static long getCoveredSequence(ManifestOrBuilder manifest) {
+        return manifest.getSequenceExpiriesCount() == 0
+                ? manifest.getExpiredSequence()
+                : manifest.getSequenceExpiriesList().getLast().getSequence();
     }
 
     /** Returns the sequence up to which tombstones have passed their retention. */
@@ -70,10 +103,7 @@ public final class TombstoneRetention {
                 result.addSequenceExpiries(expiry);
             }
         }
-        long coveredSequence = result.getSequenceExpiriesCount() == 0
-                ? result.getExpiredSequence()
-                : result.getSequenceExpiriesList().getLast().getSequence();
-        if (coveredSequence < manifest.getFlushedSequence()) {
+        if (getCoveredSequence(result) < manifest.getFlushedSequence()) {
             result.addSequenceExpiries(SequenceExpiry.newBuilder()
                     .setSequence(manifest.getFlushedSequence())
                     .setExpiryMillis(expiryMillis));

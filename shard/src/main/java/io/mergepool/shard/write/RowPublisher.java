@@ -16,6 +16,7 @@ import io.mergepool.protocol.ProducerState;
 import io.mergepool.protocol.StatementSnapshot;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.StoredFileErrors;
+import io.mergepool.shard.compaction.TombstoneRetention;
 import io.mergepool.shard.ownership.OwnedShard;
 import io.mergepool.shard.wal.Commit;
 import io.mergepool.shard.wal.LogPosition;
@@ -58,6 +59,9 @@ final class RowPublisher {
     private volatile long firstUnappliedSlot = Long.MAX_VALUE;
     /** Serial executor only. The tombstones up to this sequence reject no row. */
     private long expiredSequence;
+    /** Changes only at a BULK entry, when all earlier entries are applied and the later ones wait. */
+    private volatile boolean isExpirySuspended;
+
     /** Serial executor only. See {@code Manifest.tombstone_hold_sequence}. */
     private long tombstoneHoldSequence;
     /** Serial executor only. Once set, committed rows still reach the flusher but are no longer published. */
@@ -68,6 +72,7 @@ final class RowPublisher {
         this.shard = shard;
         this.committedSequence = shard.getManifest().getFlushedSequence();
         this.expiredSequence = shard.getManifest().getExpiredSequence();
+        this.isExpirySuspended = TombstoneRetention.isExpirySuspended(shard.getManifest());
         this.tombstoneHoldSequence = shard.getManifest().getTombstoneHoldSequence();
         this.schema = TableSchema.fromMessage(shard.getManifest().getSchema());
         this.filter = new LateRowFilter(context, shard.getManifest());
@@ -101,6 +106,7 @@ final class RowPublisher {
     /** Event loop only. */
     void handleManifestChange() {
         filter.setManifest(shard.getManifest());
+        isExpirySuspended = TombstoneRetention.isExpirySuspended(shard.getManifest());
     }
 
     /** Serial executor only. */
@@ -193,10 +199,11 @@ final class RowPublisher {
                 batches.clear();
                 tombstoneHoldSequence = entry.getKind() == LogEntry.Kind.RETAIN_TOMBSTONES ? committedSequence + 1 : 0;
             }
-            if (entry.getExpiredSequence() > expiredSequence || entry.hasSnapshot()) {
+            long loggedExpiredSequence = isExpirySuspended ? 0 : entry.getExpiredSequence();
+            if (loggedExpiredSequence > expiredSequence || entry.hasSnapshot()) {
                 applyBatches(batches, null, blocks, acceptedCounts);
                 batches.clear();
-                expiredSequence = Math.max(expiredSequence, entry.getExpiredSequence());
+                expiredSequence = Math.max(expiredSequence, loggedExpiredSequence);
             }
             if (entry.getRowCount() > 0 && entry.hasSnapshot()) {
                 applyBatches(List.of(entry.getRows().toByteArray()), entry.getSnapshot(), blocks, acceptedCounts);

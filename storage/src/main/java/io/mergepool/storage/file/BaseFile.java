@@ -82,7 +82,8 @@ public final class BaseFile extends Segment {
     public static BaseFile open(FileMetadata metadata, TableSchema schema, int fileNumber, FileCache cache) {
         CachedFile source = cache.openFile(metadata);
         try {
-            BaseFileReader reader = readWithRetry(metadata, cache, () -> BaseFileReader.open(source, schema));
+            BaseFileReader reader = readWithRetry(
+                    metadata, cache, () -> BaseFileReader.open(source, schema, metadata.getSequenceOffset()));
             if (reader.getRowCount() != metadata.getRowCount()) {
                 throw new MergepoolException(
                         ErrorCode.CORRUPT_DATA,

@@ -37,14 +37,18 @@ public final class HiddenVersionFinder implements AutoCloseable {
     private record LaterRows(BytesVector keys, long[] versions, IntPredicate isTombstone, IntPredicate isSelected) {}
 
     private final TableSchema schema;
+    private final boolean runWinsTies;
     private final int versionColumnIndex;
     private final FileCache fileCache;
     private final ValueReader values;
     private final List<BaseFile> runFiles = new ArrayList<>();
     private final Map<BaseFile, BitSet> hiddenRowsByFile = new HashMap<>();
 
-    public HiddenVersionFinder(TableSchema schema, FileCache fileCache, ColumnPageCache pageCache) {
+    /** @param runWinsTies whether the run also wins against a row with its version and its tombstone flag */
+    public HiddenVersionFinder(
+            TableSchema schema, boolean runWinsTies, FileCache fileCache, ColumnPageCache pageCache) {
         this.schema = schema;
+        this.runWinsTies = runWinsTies;
         this.versionColumnIndex = requireNonNull(schema.versioning()).getColumnIndex();
         this.fileCache = fileCache;
         this.values = new ValueReader(pageCache);
@@ -97,10 +101,11 @@ public final class HiddenVersionFinder implements AutoCloseable {
     private boolean isLate(LaterRows rows, int index, RowReference runRow) {
         BaseFile file = (BaseFile) runRow.segment();
         long version = values.readLong(file, versionColumnIndex, runRow.rowIndex());
-        return version > rows.versions[index]
-                || (version == rows.versions[index]
-                        && !rows.isTombstone.test(index)
-                        && values.readLong(file, file.reader.getDeletedColumnIndex(), runRow.rowIndex()) != 0);
+        if (version != rows.versions[index]) {
+            return version > rows.versions[index];
+        }
+        boolean isTombstone = values.readLong(file, file.reader.getDeletedColumnIndex(), runRow.rowIndex()) != 0;
+        return isTombstone == rows.isTombstone.test(index) ? runWinsTies : isTombstone;
     }
 
     private void readLaterRows(List<FileMetadata> liveFiles, long lastSequence, Consumer<LaterRows> consumer) {
