@@ -12,6 +12,8 @@
 
 **Cost:** Such a write is refused for the time of one flush and one merge.
 
-**Open:** A tenant with at most a 16th of the limit, or with a merge in the last 5 s, still takes the node past the limit with one write of more than half of it (`BacklogTest.keepsReserveAgainstFirstWriteOfTenant`). The file metadata limit has no reserve (`BacklogTest.loadsKeysOfMemberAtItsMetadataLimit`): no merge frees it, so halving it would refuse the writes of existing tenants for good. Both tests are expected failures.
+**Open:** A tenant with at most a 16th of the limit, or with a merge in the last 5 s, still takes the node past the limit with one write of more than half of it (`BacklogTest.keepsReserveAgainstFirstWriteOfTenant`). That test is an expected failure.
+
+**File metadata:** Its limit had no reserve, so the loss of one member could leave shards unloaded. In a group of several it is now 0.6 of the former limit, which is half of what a takeover may load (`BacklogTest.loadsKeysOfMemberAtItsMetadataLimit`). A plain half would refuse more existing tenants, whose metadata no merge frees.
 
 **Test:** `BacklogTest.refusesWriteIntoReserveUntilMergeOfItsTenant` and `BacklogIsolationTest.submitsMergeForWriteThatWouldFillTakeoverReserve`. Both fail without the fix.

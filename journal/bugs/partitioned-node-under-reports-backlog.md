@@ -6,10 +6,10 @@
 
 **Cause:** The log leader accepts batches for a silent owner. A status call fetched from the leader first, but could miss those rows in two ways, both of which the test forces. After 1 s without an answer it reported what it had. And if the node was a deposed leader, it answered its own fetch at once, because a status did not ask for the lease. Which of the two occurred in the run is not known.
 
-**Fix:** A fetch for a status needs the leader's lease. A node that is cut off cannot know the number, so its status then has `is_backlog_stale`, which `node list` shows. The audit of `bench run` still fails such a sample: skipping it was tried, and a review found that less strict. The bound is not affected, because the leader accepts only the room that the owner had reported.
+**Fix:** A fetch for a status needs the leader's lease. A node that is cut off cannot know the number, so its status then has `is_backlog_stale`, which `node list` shows. It also has `max_unfetched_row_count`: the unused credit, the room and the grants that its leaders hold, which is all that they may accept. The audit of `bench run` compares the upper end of that range, which is up to 1.8 times the room that was left. Skipping such a sample was tried, and a review found that less strict. The bound is not affected, because the leader accepts only the room that the owner had reported.
 
-**Not built:** Failing the call would hide a partitioned node from `node list`. The only upper bound that the node knows is its admission limit, because the leader may use all of the reported room. Reporting that would show a full backlog whenever a fetch takes 1 s, and balancing and the handover at a stop decide by the same figure. An exact figure would need a leader that accepts nothing for a silent owner, so writes would wait for each takeover. The figure therefore stays too low.
+**Not built:** Failing the call would hide a partitioned node from `node list`. Adding the range to the backlog itself would show a full backlog whenever a fetch takes 1 s, and balancing and the handover at a stop decide by that figure. An exact figure would need a leader that accepts nothing for a silent owner, so writes would wait for each takeover.
 
 **Cost:** In an idle group, up to one GET for a status call. The `mergepool_backlog_*` gauges are periodic samples, and have no such mark.
 
-**Test:** `GroupLogTest.marksBacklogAsStaleWhileAcknowledgedRowsCannotBeFetched`, which fails without the fix. `partitionedOwnerReportsAllAcknowledgedRows` is the expected failure.
+**Test:** `GroupLogTest.marksBacklogAsStaleWhileAcknowledgedRowsCannotBeFetched`, which fails without the fix. `partitionedOwnerReportsRangeWithAllAcknowledgedRows` writes until the leader refuses.

@@ -23,7 +23,8 @@ final class NodeCommand {
                         "max_backlog_rows",
                         "refused_writes",
                         "installed_jobs",
-                        "is_backlog_stale"),
+                        "is_backlog_stale",
+                        "max_unfetched_rows"),
                 connection
                         .callNodes(AdminServiceGrpc.getGetGroupStatusMethod(), Empty.getDefaultInstance())
                         .getNodesList(),
@@ -36,7 +37,8 @@ final class NodeCommand {
                         node.getMaxBacklogRowCount(),
                         node.getRefusedWriteCount(),
                         node.getInstalledJobCount(),
-                        node.getIsBacklogStale()));
+                        node.getIsBacklogStale(),
+                        node.getMaxUnfetchedRowCount()));
     }
 
     @Command(

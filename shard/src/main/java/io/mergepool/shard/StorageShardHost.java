@@ -450,8 +450,10 @@ public final class StorageShardHost implements ShardHost {
 
     @Override
     public CompletableFuture<NodeStatus> readStatus() {
-        return callAfterFetch(isFetched ->
-                createStatus().toBuilder().setIsBacklogStale(!isFetched).build());
+        return callAfterFetch(isFetched -> createStatus().toBuilder()
+                .setIsBacklogStale(!isFetched)
+                .setMaxUnfetchedRowCount(isFetched ? 0 : shards.log.computeMaxUnfetchedRowCount())
+                .build());
     }
 
     @Override

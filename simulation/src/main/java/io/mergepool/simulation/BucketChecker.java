@@ -16,7 +16,6 @@ import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.protocol.LogCheckpoint;
 import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.LogSection;
-import io.mergepool.protocol.LogSlot;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.ScalarValue;
@@ -28,6 +27,7 @@ import io.mergepool.shard.ShardHostConfiguration;
 import io.mergepool.shard.compaction.KeyRanges;
 import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.wal.ShardLog;
+import io.mergepool.shard.wal.SlotCodec;
 import io.mergepool.simulation.InvariantViolation.Invariant;
 import io.mergepool.storage.ShardTable;
 import io.mergepool.store.ObjectStore.ObjectSummary;
@@ -176,8 +176,7 @@ final class BucketChecker implements SimulatedBucket.Listener {
             return;
         }
         SlotDrops drops = new SlotDrops(matcher.group(2), ArrayListMultimap.create());
-        for (LogSection section :
-                StoredMessages.decodeMessage(key, body, LogSlot.parser()).getSectionsList()) {
+        for (LogSection section : SlotCodec.decodeSlot(key, body).getSectionsList()) {
             if (section.getEntriesList().stream().anyMatch(ShardLog::isTableEdit)) {
                 editedShards.add(section.getShard());
             }
@@ -360,14 +359,14 @@ final class BucketChecker implements SimulatedBucket.Listener {
                     .anyMatch(slotKey -> listCheckpointObjects(slotKey).contains(key.replaceFirst("\\.copy$", "")));
         }
         return key.endsWith(HexFormat.of().toHexDigits(startSlot))
-                && StoredMessages.decodeMessage(key, bucket.readObject(key).orElseThrow(), LogSlot.parser())
+                && SlotCodec.decodeSlot(key, bucket.readObject(key).orElseThrow())
                                 .getSectionsCount()
                         == 0;
     }
 
     private List<String> listCheckpointObjects(String slotKey) {
-        LogCheckpoint checkpoint = StoredMessages.decodeMessage(
-                        slotKey, bucket.readObject(slotKey).orElseThrow(), LogSlot.parser())
+        LogCheckpoint checkpoint = SlotCodec.decodeSlot(
+                        slotKey, bucket.readObject(slotKey).orElseThrow())
                 .getCheckpoint();
         return Stream.concat(
                         listIndexNames(checkpoint.getIndexName()).stream(),

@@ -6,6 +6,7 @@ import io.mergepool.protocol.LogSlot;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StreamRecord;
 import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.wal.SlotCodec;
 import io.mergepool.simulation.InvariantViolation.Invariant;
 import io.mergepool.store.StoredMessages;
 import java.util.HashMap;
@@ -38,7 +39,7 @@ final class LogChecker implements SimulatedBucket.Listener {
         String slotKey = LogDamage.getSlotKey(key);
         if (slotKey.startsWith(LogDamage.SLOT_PREFIX)) {
             if (body.length > StoredMessages.ENVELOPE_BYTES) {
-                uncheckedSlotsByKey.putIfAbsent(slotKey, StoredMessages.decodeMessage(key, body, LogSlot.parser()));
+                uncheckedSlotsByKey.putIfAbsent(slotKey, SlotCodec.decodeSlot(key, body));
             }
         } else if (key.equals(LogDamage.RECORD_KEY)) {
             StreamRecord record = StoredMessages.decodeMessage(key, body, StreamRecord.parser());

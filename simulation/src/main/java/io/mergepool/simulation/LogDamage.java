@@ -7,6 +7,7 @@ import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StreamRecord;
 import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.wal.SlotCodec;
 import io.mergepool.store.StoredMessages;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -160,7 +161,7 @@ final class LogDamage implements SimulatedBucket.Listener {
     }
 
     private LogSlot readSlot(String key) {
-        return StoredMessages.decodeMessage(key, bucket.readObject(key).orElseThrow(), LogSlot.parser());
+        return SlotCodec.decodeSlot(key, bucket.readObject(key).orElseThrow());
     }
 
     private void replaceObjects(List<String> keys, Optional<byte[]> content, Duration duration) {

@@ -22,8 +22,11 @@ record TableEditor(SimulatedCluster cluster, SimulatedNode node) {
                 .setTableId(shard.getTableId())
                 .setShardCount(shardCount)
                 .setSchema(cluster.table.schema().toMessage());
-        return commitRequest(shard, createRequest(shard, tenant, node.writer.createRequestId()))
-                .thenCompose(_ -> commitRequest(shard, createRequest(shard, table, node.writer.createRequestId())));
+        return commitEdit(shard, tenant).thenCompose(_ -> commitEdit(shard, table));
+    }
+
+    CompletableFuture<CommitOutcome> commitEdit(ShardId shard, CatalogEdit.Builder edit) {
+        return commitRequest(shard, createRequest(shard, edit, node.writer.createRequestId()));
     }
 
     /** Returns a request that adds the last column of {@code extendedTable}, unless the table has it. */

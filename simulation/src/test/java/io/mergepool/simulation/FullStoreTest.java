@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.protocol.CatalogEdit;
 import io.mergepool.protocol.ShardId;
+import io.mergepool.protocol.TenantTable;
 import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.catalog.CatalogEditor;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.store.TransferClass;
@@ -122,6 +125,55 @@ class FullStoreTest {
                 .hasMessageContaining("The object store refuses writes");
         script.dropPartitions(OptionalLong.empty());
         assertThat(script.queryRows()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void dropsPartitionsOfTableWithManyShardsAndColumns(boolean isTruncation) {
+        TableEditor editor = script.owner.editor;
+        script.simulator.waitForResult(editor.createTable(SHARD, CatalogEditor.MAX_SHARD_COUNT));
+        script.createTable();
+        script.upsertRows(1, 1, 17);
+        script.compactFully();
+        // The catalog stores each former name of a column, as it would the names of further columns.
+        String columnName = script.cluster.table.schema().columns().getLast().name();
+        for (int index = 0; index < 60; index++) {
+            CatalogEdit.Builder edit = CatalogEdit.newBuilder();
+            String newName = "c".repeat(60) + index;
+            edit.getRenameColumnBuilder().setName(columnName).setNewName(newName);
+            script.simulator.waitForResult(editor.commitEdit(SHARD, edit));
+            columnName = newName;
+        }
+        TenantTable earlierTable = readTable();
+        assertThat(earlierTable.getSerializedSize()).isGreaterThan(TransferClass.MAX_CONTROL_BYTES);
+        script.cluster.bucket.setFaultScript(request -> request.smallUploadClass() != TransferClass.CRITICAL
+                        && request.newObjectBytes() <= TransferClass.MAX_CONTROL_BYTES
+                ? Fault.NONE
+                : Fault.REFUSE);
+        repeatEmptyStatement();
+
+        CatalogEdit.Builder retention = CatalogEdit.newBuilder();
+        retention.getSetRetentionBuilder().setRetentionDays(7);
+        script.simulator.waitForResult(editor.commitEdit(SHARD, retention));
+        script.dropPartitions(isTruncation ? OptionalLong.empty() : OptionalLong.of(0));
+
+        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
+        script.owner.process.kill();
+        script.acquireOnNewNode("second");
+        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
+        assertThat(readTable().getRetentionDays()).isEqualTo(7);
+        assertThat(readTable().getSchema()).isEqualTo(earlierTable.getSchema());
+        assertThat(readTable().getColumnNamesList()).isEqualTo(earlierTable.getColumnNamesList());
+        assertThat(readTable().getFormerColumnsList()).isEqualTo(earlierTable.getFormerColumnsList());
+    }
+
+    private TenantTable readTable() {
+        return script.simulator
+                .waitForResult(script.owner.host.getCatalogs().readCatalog(0))
+                .listTenants()
+                .getFirst()
+                .findTable(SHARD.getTableId())
+                .orElseThrow();
     }
 
     @Test

@@ -22,7 +22,6 @@ import io.mergepool.simulation.SimulatedBucket.Operation;
 import io.mergepool.store.StoredMessages;
 import io.mergepool.store.TransferClass;
 import io.mergepool.testsupport.DetectsRemoval;
-import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -330,6 +329,7 @@ class GroupLogTest {
         }
         NodeStatus earlierStatus = simulator.waitForResult(first.host.readStatus());
         assertThat(earlierStatus.getIsBacklogStale()).isFalse();
+        assertThat(earlierStatus.getMaxUnfetchedRowCount()).isZero();
         assertThat(earlierStatus.getBacklogRowCount()).isEqualTo(script.expectedRows.size());
 
         for (String name : List.of("second", SimulatedNetwork.STORE_NAME)) {
@@ -340,12 +340,16 @@ class GroupLogTest {
         return simulator.waitForResult(first.host.readStatus());
     }
 
-    @Test
-    @ExpectedFailure("An owner that no leader answers cannot count the rows that the leader has accepted for it")
-    void partitionedOwnerReportsAllAcknowledgedRows() {
-        NodeStatus status = readStatusOfPartitionedOwner(false);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void partitionedOwnerReportsRangeWithAllAcknowledgedRows(boolean isOwnerDeposedLeader) {
+        NodeStatus status = readStatusOfPartitionedOwner(isOwnerDeposedLeader);
 
-        assertThat(status.getBacklogRowCount()).isGreaterThanOrEqualTo(script.expectedRows.size());
+        long acknowledgedRowCount = script.expectedRows.size() + appendManyRows(second);
+
+        assertThat(acknowledgedRowCount).isGreaterThan(700);
+        assertThat(status.getBacklogRowCount() + status.getMaxUnfetchedRowCount())
+                .isBetween(acknowledgedRowCount, 2 * status.getAdmissionLimitRowCount());
     }
 
     @ParameterizedTest

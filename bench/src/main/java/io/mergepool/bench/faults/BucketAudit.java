@@ -108,7 +108,7 @@ public final class BucketAudit {
                 .isPresent();
         return isStartSlot
                 && readMessage(store, key, LogSlot.parser())
-                        .map(slot -> slot.getSectionsCount() == 0)
+                        .map(slot -> slot.getSectionsCount() + slot.getSectionRangesCount() == 0)
                         .orElse(true);
     }
 

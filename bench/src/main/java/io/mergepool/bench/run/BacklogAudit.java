@@ -39,7 +39,7 @@ final class BacklogAudit {
 
     /**
      * Under load, requires the reported backlog to be at least the operations acknowledged before the report less those
-     * covered after it. Does nothing if a node is unreachable, or if a shard changes its owner meanwhile.
+     * covered after it. A node that is cut off from its log leader reports a range, whose upper end counts. Does nothing if a node is unreachable, or if a shard changes its owner meanwhile.
      */
     void auditUnderLoad(long acknowledgedCount, double seconds) {
         try {
@@ -56,8 +56,9 @@ final class BacklogAudit {
                 return;
             }
             auditCount.incrementAndGet();
-            long reportedCount =
-                    nodes.stream().mapToLong(NodeStatus::getBacklogRowCount).sum();
+            long reportedCount = nodes.stream()
+                    .mapToLong(node -> node.getBacklogRowCount() + node.getMaxUnfetchedRowCount())
+                    .sum();
             long uncoveredCount = preloadedRowCount + acknowledgedCount - countCoveredOperations(manifests);
             if (reportedCount < uncoveredCount) {
                 failures.addFailure(

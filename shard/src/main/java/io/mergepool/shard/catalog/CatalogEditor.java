@@ -185,8 +185,9 @@ public final class CatalogEditor {
                 yield putTable(setNamesVersion(table));
             }
             case SET_RETENTION ->
-                putTable(table.setRetentionDays(edit.getSetRetention().getRetentionDays())
-                        .setRetentionVersion(version));
+                putTableWithoutColumns(
+                        table.setRetentionDays(edit.getSetRetention().getRetentionDays())
+                                .setRetentionVersion(version));
             case DROP_PARTITIONS -> dropPartitions(table, edit.getDropPartitions());
             default ->
                 throw new MergepoolException(
@@ -214,12 +215,23 @@ public final class CatalogEditor {
     private Optional<CatalogChange.Builder> dropPartitions(TenantTable.Builder table, CatalogEdit.DropPartitions drop) {
         return drop.hasRetentionVersion() && drop.getRetentionVersion() != table.getRetentionVersion()
                 ? Optional.empty()
-                : putTable(table.setGeneration(version));
+                : putTableWithoutColumns(table.setGeneration(version));
     }
 
     private Optional<CatalogChange.Builder> putTable(TenantTable.Builder table) {
         CatalogChange.Builder change = startChange();
         change.getTenantBuilder().addTables(finishTable(table));
+        return Optional.of(change);
+    }
+
+    /** The size of this change does not depend on the table's width, so a full store accepts it. */
+    private Optional<CatalogChange.Builder> putTableWithoutColumns(TenantTable.Builder table) {
+        CatalogChange.Builder change = startChange();
+        change.getTenantBuilder()
+                .addTables(table.setVersion(version)
+                        .clearSchema()
+                        .clearColumnNames()
+                        .clearFormerColumns());
         return Optional.of(change);
     }
 

@@ -39,11 +39,23 @@ public final class TenantSnapshot {
 
     TenantSnapshot applyChange(CatalogChange change) {
         Map<Long, TenantTable> tables = new LinkedHashMap<>(change.getTenant().getIsDeleted() ? Map.of() : tablesById);
-        change.getTenant().getTablesList().forEach(table -> tables.put(table.getTableId(), table));
+        change.getTenant().getTablesList().forEach(table -> tables.put(table.getTableId(), restoreColumns(table)));
         if (change.hasDroppedTableId()) {
             tables.remove(change.getDroppedTableId());
         }
         return new TenantSnapshot(replaceTables(change.getTenant(), tables.values()));
+    }
+
+    private TenantTable restoreColumns(TenantTable changedTable) {
+        if (changedTable.hasSchema()) {
+            return changedTable;
+        }
+        TenantTable previous = findTable(changedTable.getTableId()).orElseThrow();
+        return changedTable.toBuilder()
+                .setSchema(previous.getSchema())
+                .addAllColumnNames(previous.getColumnNamesList())
+                .addAllFormerColumns(previous.getFormerColumnsList())
+                .build();
     }
 
     /** Returns this tenant's part of a CatalogDelta. */

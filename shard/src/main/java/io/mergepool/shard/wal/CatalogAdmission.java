@@ -17,8 +17,8 @@ import java.util.Optional;
 
 /** Checks commit records against the latest catalogs, and logs their edits. Leader loop only. */
 final class CatalogAdmission {
-    /** An upper bound on a section with one table edit, without its range or schema. */
-    private static final int EDIT_SECTION_BYTES = 56;
+    /** An upper bound on the section range of one table edit, without its partitions or schema. */
+    private static final int EDIT_SECTION_BYTES = 64;
 
     private final LeaderTerm term;
     private final LeaderCatalog catalog;
@@ -81,13 +81,11 @@ final class CatalogAdmission {
         }
         long sizeBytes = change.map(CatalogChange::getSerializedSize).orElse(0);
         if (edit.hasDropPartitions() && change.isPresent()) {
-            sizeBytes += (long) change.get().getTenant().getTables(0).getShardCount()
-                    * (EDIT_SECTION_BYTES
-                            + edit.getDropPartitions().getPartitions().getSerializedSize());
+            sizeBytes += EDIT_SECTION_BYTES
+                    + edit.getDropPartitions().getPartitions().getSerializedSize();
         }
         for (TenantTable table : listUnfinishedTables(edit)) {
-            sizeBytes += (long) table.getShardCount()
-                    * (EDIT_SECTION_BYTES + table.getSchema().getSerializedSize());
+            sizeBytes += EDIT_SECTION_BYTES + table.getSchema().getSerializedSize();
         }
         return switch (edit.getChangeCase()) {
             case CREATE_TENANT, DELETE_TENANT, SET_TOKEN, DROP_TABLE, SET_RETENTION, DROP_PARTITIONS ->

@@ -60,6 +60,12 @@ final class DemandResponder {
         });
     }
 
+    long sumReservedRows() {
+        return reservationsByDemandId.values().stream()
+                .mapToLong(reservation -> reservation.demand.getVolume().getRowCount())
+                .sum();
+    }
+
     boolean hasAnswers() {
         return !unsentAnswers.isEmpty();
     }

@@ -233,6 +233,13 @@ public final class GroupLog implements TenantCatalogs {
                         _ -> getFollower(streamIndex).connection.checkLeader()));
     }
 
+    /** Returns an upper bound on the rows that leaders have acknowledged for this node's shards, and that it has yet to fetch. */
+    public long computeMaxUnfetchedRowCount() {
+        return followersByStream.values().stream()
+                .mapToLong(StreamFollower::computeMaxUnfetchedRowCount)
+                .sum();
+    }
+
     public CompletableFuture<Void> resignStreams() {
         return context.continueOnLoop(leaders.resignStreams());
     }

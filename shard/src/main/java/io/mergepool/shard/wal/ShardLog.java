@@ -87,6 +87,8 @@ public final class ShardLog {
     double recentRowCount;
     double creditFraction;
 
+    final IssuedCredit issuedCredit = new IssuedCredit();
+
     ShardLog(
             HostContext context,
             GroupLog groupLog,
@@ -127,6 +129,10 @@ public final class ShardLog {
 
     long getNextSlot() {
         return nextSlot;
+    }
+
+    long getUnusedCreditRowCount() {
+        return issuedCredit.getUnusedRowCount(receivedVolume.getRowCount());
     }
 
     Optional<ShardHeadroom> findHeadroom() {
@@ -387,10 +393,12 @@ public final class ShardLog {
         if (sections.isEmpty()) {
             return;
         }
-        receivedVolume = sections.getLast().getVolume();
         List<PendingEntry> receivedEntries = new ArrayList<>();
         for (int index = 0; index < sections.size(); index++) {
             LogSection section = sections.get(index);
+            if (section.hasVolume()) {
+                receivedVolume = section.getVolume();
+            }
             List<LogEntry> batches = new ArrayList<>();
             for (LogEntry entry : section.getEntriesList()) {
                 if (isOwnEntry(entry)) {

@@ -12,7 +12,6 @@ import io.mergepool.protocol.LogSlot;
 import io.mergepool.protocol.RecentRequests;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.ledger.DeduplicationIndex;
-import io.mergepool.store.StoredMessages;
 import io.mergepool.store.TransferClass;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -404,7 +403,7 @@ final class SlotPipeline {
     }
 
     private void sendSlot(Slot slot) {
-        byte[] body = StoredMessages.encodeMessage(
+        byte[] body = SlotCodec.encodeSlot(
                 slot.content.toBuilder().setCommittedEndSlot(committedEndSlot).build());
         slot.encodedBytes = body.length;
         sentSlots.add(slot);

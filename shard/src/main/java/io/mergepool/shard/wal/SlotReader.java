@@ -6,7 +6,6 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.LogSlot;
 import io.mergepool.shard.HostContext;
-import io.mergepool.store.StoredMessages;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -104,7 +103,7 @@ final class SlotReader {
 
     private CompletableFuture<LogSlot> readObject(String key, long slot, Duration retryTimeout) {
         return term.store.get(key, retryTimeout).thenApply(object -> {
-            LogSlot content = object.map(stored -> StoredMessages.decodeMessage(key, stored.body(), LogSlot.parser()))
+            LogSlot content = object.map(stored -> SlotCodec.decodeSlot(key, stored.body()))
                     .orElseThrow(
                             () -> new MergepoolException(ErrorCode.CORRUPT_DATA, "Log slot " + key + " is missing"));
             if (content.equals(LogSlot.getDefaultInstance())

@@ -31,7 +31,7 @@ import java.util.concurrent.Executor;
  * periodically, which lets them apply large batches, and at once for a shard on which a read or a write waits.
  */
 final class StreamFollower {
-    private record ShardFetch(ShardLog shard, long attachment, List<CompletableFuture<Long>> reads) {}
+    private record ShardFetch(ShardLog shard, FetchPosition position, List<CompletableFuture<Long>> reads) {}
 
     private static final int BUSY_FETCHES_PER_TICK = 4;
 
@@ -101,6 +101,16 @@ final class StreamFollower {
                         .toList())
                 .setCatalogVersion(catalog.getCatalog().getVersion())
                 .build();
+    }
+
+    /** Returns how many rows the leader may acknowledge before the next fetch. The shards of silent owners share one room. */
+    long computeMaxUnfetchedRowCount() {
+        return shards.stream().mapToLong(ShardLog::getUnusedCreditRowCount).sum()
+                + shards.stream()
+                        .mapToLong(shard -> shard.issuedCredit.getRoomRowCount())
+                        .max()
+                        .orElse(0)
+                + demands.sumReservedRows();
     }
 
     long getByteOffset() {
@@ -175,7 +185,8 @@ final class StreamFollower {
             List<CompletableFuture<Long>> reads = shard.listWaitingReads();
             fetch.addPositions(position).setIsForRead(fetch.getIsForRead() || shard.hasWaitingQuery());
             fetch.setIsForStatus(fetch.getIsForStatus() || !reads.isEmpty());
-            shardFetches.add(new ShardFetch(shard, position.getAttachment(), reads));
+            shardFetches.add(new ShardFetch(shard, position, reads));
+            shard.issuedCredit.recordSentPosition(position);
         }
         if (isFull && !shards.isEmpty()) {
             // A response is filled in the order of the positions, so each shard is first in turn.
@@ -201,7 +212,8 @@ final class StreamFollower {
         }
         if (call.isCompletedExceptionally()) {
             shardFetches.stream()
-                    .filter(fetch -> fetch.shard().hasAttachment(fetch.attachment()))
+                    .filter(fetch ->
+                            fetch.shard().hasAttachment(fetch.position().getAttachment()))
                     .forEach(fetch -> fetch.shard().handleError(call.exceptionNow()));
             isFetching = false;
             scheduleFullFetch();
@@ -230,9 +242,11 @@ final class StreamFollower {
             ShardFetch fetch = shardFetches.get(index);
             ShardLog shard = fetch.shard();
             long endSlot = response.getEndSlots(index);
-            if (endSlot == SectionDelivery.NOT_ATTACHED || !shard.hasAttachment(fetch.attachment())) {
+            if (endSlot == SectionDelivery.NOT_ATTACHED
+                    || !shard.hasAttachment(fetch.position().getAttachment())) {
                 continue;
             }
+            shard.issuedCredit.recordAnsweredPosition(fetch.position());
             shard.handleSections(sections.get(shard.getId()), endSlot);
             shard.finishPositionWaits();
             shard.confirmReads(

@@ -146,7 +146,7 @@ final class StreamRecovery {
 
     /** The fence of an earlier format version differs from {@link #FENCE}. */
     private static boolean isFence(String key, Optional<StoredObject> object) {
-        return object.map(stored -> StoredMessages.decodeMessage(key, stored.body(), LogSlot.parser()))
+        return object.map(stored -> SlotCodec.decodeSlot(key, stored.body()))
                 .equals(Optional.of(LogSlot.getDefaultInstance()));
     }
 

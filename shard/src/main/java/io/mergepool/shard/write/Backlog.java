@@ -85,7 +85,7 @@ public final class Backlog {
 
     /**
      * Sets whether writes may fill only half of the bound. All of another member's backlog may be in one shard, so the other
-     * half is the room that its failure needs.
+     * half is the room that its failure needs. File metadata gets half of what a takeover may load.
      */
     public void setTakeoverReserve(boolean hasReserve) {
         this.hasReserve = hasReserve;
@@ -94,7 +94,7 @@ public final class Backlog {
                 Math.ceilDiv(bound.rowCount(), divisor),
                 Math.ceilDiv(bound.bytes(), divisor),
                 Math.ceilDiv(bound.fileCount(), divisor),
-                bound.metadataBytes());
+                hasReserve ? (long) (LOAD_LIMIT_FACTOR * bound.metadataBytes() / 2) : bound.metadataBytes());
         maxShare = computeMaxShare(limit);
         sharedTotal = tenants.values().stream()
                 .map(tenant -> tenant.loadedSize.limitSize(maxShare))
@@ -233,7 +233,7 @@ public final class Backlog {
                                 .formatted(
                                         tenant.getSize().metadataBytes(),
                                         total.metadataBytes(),
-                                        bound.metadataBytes()));
+                                        limit.metadataBytes()));
             }
             String name = unit.name().toLowerCase(Locale.ROOT);
             return createRefusal(

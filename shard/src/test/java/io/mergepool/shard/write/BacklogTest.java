@@ -150,7 +150,6 @@ class BacklogTest {
     }
 
     @Test
-    @ExpectedFailure("The file metadata limit has no takeover reserve")
     void loadsKeysOfMemberAtItsMetadataLimit() {
         backlog.setTakeoverReserve(true);
         int keyBytes = countAdmittedWrites(large, new BacklogSize(0, 0, 0, 1));

@@ -1,0 +1,51 @@
+package io.mergepool.shard.wal;
+
+import io.mergepool.protocol.LogSection;
+import io.mergepool.protocol.LogSlot;
+import io.mergepool.protocol.SectionRange;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.store.StoredMessages;
+
+/**
+ * The stored form of a slot. Consecutive shards whose only entry is the same table edit share one {@link SectionRange}, so the
+ * slot of an edit fits in the reserve of a full store at any shard count. Their decoded sections have no volume.
+ */
+public final class SlotCodec {
+    private SlotCodec() {}
+
+    static byte[] encodeSlot(LogSlot slot) {
+        LogSlot.Builder stored = slot.toBuilder().clearSections();
+        SectionRange.Builder range = null;
+        for (LogSection section : slot.getSectionsList()) {
+            if (section.getEntriesCount() != 1 || !ShardLog.isTableEdit(section.getEntries(0))) {
+                stored.addSections(section);
+                continue;
+            }
+            LogSection edit = section.toBuilder().clearVolume().build();
+            if (range == null || !edit.equals(createSection(range.getFirstSection(), range.getShardCount()))) {
+                range = stored.addSectionRangesBuilder().setFirstSection(edit);
+            }
+            range.setShardCount(range.getShardCount() + 1);
+        }
+        return StoredMessages.encodeMessage(stored.build());
+    }
+
+    /** Returns the slot with its ranges expanded into sections. Throws CORRUPT_DATA if {@code body} is damaged. */
+    public static LogSlot decodeSlot(String key, byte[] body) {
+        LogSlot stored = StoredMessages.decodeMessage(key, body, LogSlot.parser());
+        LogSlot.Builder slot = stored.toBuilder().clearSectionRanges();
+        for (SectionRange range : stored.getSectionRangesList()) {
+            for (int offset = 0; offset < range.getShardCount(); offset++) {
+                slot.addSections(createSection(range.getFirstSection(), offset));
+            }
+        }
+        return slot.build();
+    }
+
+    private static LogSection createSection(LogSection firstSection, int shardOffset) {
+        ShardId firstShard = firstSection.getShard();
+        return firstSection.toBuilder()
+                .setShard(firstShard.toBuilder().setShardIndex(firstShard.getShardIndex() + shardOffset))
+                .build();
+    }
+}
