@@ -13,6 +13,10 @@ average of about 130, with nodes limited to four CPUs, which gives ZGC one threa
 Queries on such rows do not wait for free heap, because that would block the query threads of all tenants. With
 `-XX:ConcGCThreads=4`, one run had about a third of the stalls, the longest of 0.8 s. `LargeRowTest` is an expected failure for the cause: an `UPDATE` of a row of 12 MB allocates 198 MB.
 
+**With the commit log**, that `UPDATE` allocates about 100 MB. Three more copies are gone: the encoder's dictionary of a single row, the growth of its output, and the selection of all rows. The stalls remain.
+With the whole cluster on five CPUs, one run each, the longest allocation stall was 0.3 s for 0.3.0, and 1.5 s before and after that change. The other tenant's longest request took 1.7, 10.2 and 2.7 s.
+The log's leader now receives all rows of a tenant, and a stall above 500 ms ends its term. Parsing and copying those messages took under a quarter of the network threads' busy time.
+
 **Cost:** An ingest message above 2.7 MiB waits up to 4 s while the heap is above 80%. With collectors other than ZGC nothing waits
 any more, because they free nothing meanwhile.
 

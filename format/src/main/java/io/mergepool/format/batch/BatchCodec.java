@@ -23,7 +23,8 @@ public final class BatchCodec {
     static final int DICTIONARY_BYTES = 2;
     static final int HAS_NULLS = 0x80;
 
-    private static final int MAX_INITIAL_OUTPUT_BYTES = 16 << 20;
+    /** Above the largest write, whose output would otherwise be copied as it grows. */
+    private static final int MAX_INITIAL_OUTPUT_BYTES = 65 << 20;
 
     private static final int MAX_GROUP_BYTES = 8 << 20;
 
@@ -79,7 +80,7 @@ public final class BatchCodec {
     }
 
     private static ByteOutput createOutput(long expectedBytes) {
-        return new ByteOutput(Math.clamp(expectedBytes, 0, MAX_INITIAL_OUTPUT_BYTES));
+        return new ByteOutput(Math.clamp(expectedBytes + expectedBytes / 64, 0, MAX_INITIAL_OUTPUT_BYTES));
     }
 
     private static int checkRowCount(RowBatch batch) {

@@ -63,7 +63,7 @@ final class BatchEncoder {
                 }
                 nullsByColumn[columnIndex] = previousFlags;
             }
-            if (batch.columns().get(columnIndex) instanceof BytesVector column) {
+            if (batch.rowCount() > 1 && batch.columns().get(columnIndex) instanceof BytesVector column) {
                 codedColumns[columnIndex] = assignCodes(column, batch.rowCount());
             }
         }

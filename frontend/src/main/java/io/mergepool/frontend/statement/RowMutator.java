@@ -205,7 +205,8 @@ final class RowMutator implements AutoCloseable {
                 RowEvaluator evaluator = new RowEvaluator(inputTypes, reserveBytes);
                 int[] matches = evaluator.selectRows(change.condition(), rows);
                 long conditionBytes = memory.getUsedBytes();
-                RowBatch matchedRows = RowBatches.selectRows(rows, matches, matches.length);
+                RowBatch matchedRows =
+                        matches.length == rows.rowCount() ? rows : RowBatches.selectRows(rows, matches, matches.length);
                 RowBatch changedRows = evaluator.projectRows(listNewValues(change), matchedRows);
                 long heapBytes = RowBatches.estimateSizeBytes(matchedRows) + memory.getUsedBytes() - conditionBytes;
                 // The buffers that hold changedRows move to the reservation of the versions.
