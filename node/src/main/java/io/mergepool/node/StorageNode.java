@@ -419,6 +419,10 @@ final class StorageNode implements Incarnation {
         return Thread.ofPlatform().name(name + "-", 0).daemon().factory();
     }
 
+    Catalog getCatalog() {
+        return catalog;
+    }
+
     CatalogLog getCatalogLog() {
         return catalogLog;
     }

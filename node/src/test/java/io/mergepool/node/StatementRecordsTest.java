@@ -4,13 +4,25 @@ import static io.mergepool.node.TestGroup.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.Secrets;
+import io.mergepool.format.batch.RowBatchBuilder;
+import io.mergepool.node.catalog.TenantCredential;
+import io.mergepool.node.routing.BatchRouter;
+import io.mergepool.protocol.CommitOutcome;
+import io.mergepool.protocol.CommitRequest;
+import io.mergepool.protocol.RequestId;
+import io.mergepool.query.TableRows;
+import io.mergepool.shard.ShardHost;
 import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,12 +44,16 @@ class StatementRecordsTest {
     private Path directory;
 
     private TestGroup group;
+    private StorageNode node;
+    private String token;
     private MergepoolClient client;
 
     @BeforeEach
     void startGroup() throws IOException {
         group = new TestGroup(directory);
-        client = group.connect(group.startNode("a"), group.createTenant("shop"));
+        node = group.startNode("a");
+        token = group.createTenant("shop");
+        client = group.connect(node, token);
         client.execute("CREATE TABLE t (k BIGINT PRIMARY KEY, n INT) WITH (shard_count = 1)");
         client.execute("INSERT INTO t VALUES (1, 100)");
     }
@@ -112,6 +128,37 @@ class StatementRecordsTest {
         client.executeWithId("p", 1, sql);
 
         assertThat(client.queryRows("SELECT writer FROM feed")).containsExactly(List.of("second"));
+    }
+
+    @Test
+    void unknownOutcomeStaysUnknownAfterTheDropOfOneWrittenTable() {
+        client.execute("CREATE TABLE staging (k BIGINT PRIMARY KEY, n INT)");
+        ShardHost hostWithLostResponse = Reflection.newProxy(ShardHost.class, (_, _, _) -> {
+            client.execute("DROP TABLE staging");
+            return CompletableFuture.failedFuture(new MergepoolException(ErrorCode.UNAVAILABLE, "No response"));
+        });
+        TenantCredential caller = node.getCatalog()
+                .getSnapshot()
+                .findCredential(Secrets.hashToken(token))
+                .orElseThrow();
+        List<TableRows> writes =
+                node.getWarehouse().authenticateTenant(token).getWarehouse().listTables("shop").stream()
+                        .map(table -> new TableRows(
+                                table, new RowBatchBuilder(table.schema().getColumnTypes()).build()))
+                        .toList();
+
+        CompletableFuture<CommitOutcome> outcome = new BatchRouter(
+                        node.getCatalog(), hostWithLostResponse, null, Runnable::run)
+                .commitRecord(
+                        caller,
+                        writes,
+                        RequestId.newBuilder().setProducerId("p").build(),
+                        CommitRequest.getDefaultInstance());
+
+        assertThat(writes).hasSize(2);
+        assertThat(client.queryRows("SHOW TABLES")).containsExactly(List.of("t"));
+        assertThat(GrpcErrors.toMergepoolException(outcome.exceptionNow()).getCode())
+                .isEqualTo(ErrorCode.UNAVAILABLE);
     }
 
     @Test

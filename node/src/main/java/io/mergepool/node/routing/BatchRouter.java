@@ -123,7 +123,7 @@ public final class BatchRouter {
     }
 
     /** Completes when the record is durable. After any error but UNAVAILABLE, this call has stored none of it. */
-    CompletableFuture<CommitOutcome> commitRecord(
+    public CompletableFuture<CommitOutcome> commitRecord(
             TenantCredential caller,
             List<TableRows> writes,
             @Nullable RequestId clientRequestId,
@@ -209,9 +209,11 @@ public final class BatchRouter {
                 : shardBatchWindows.runRequest(tenantName, batchCount, commit);
     }
 
-    /** Throws NOT_FOUND if one of {@code tables} is dropped, because the outcome then no longer matters. */
+    /** Throws NOT_FOUND if one of {@code tables} is dropped, unless the record may have been logged before that. */
     private MergepoolException convertError(List<TableDefinition> tables, MergepoolException error) {
-        tables.forEach(catalog.getSnapshot()::getActiveTable);
+        if (error.getCode() != ErrorCode.UNAVAILABLE) {
+            tables.forEach(catalog.getSnapshot()::getActiveTable);
+        }
         return error;
     }
 
