@@ -25,8 +25,8 @@ final class SlotUploader {
     /** Each sample moves the estimate of the median by this factor. */
     private static final double MEDIAN_STEP = 1.03;
 
-    private static final int WIDE_SPREAD_SLOTS_PER_LATENCY = 6;
-    private static final int NARROW_SPREAD_SLOTS_PER_LATENCY = 8;
+    /** A write waits for its slot for at most this part of the store's median latency, unless the budget is lower. */
+    private static final int SLOTS_PER_LATENCY = 3;
 
     private static final long TRANSFER_BYTES_PER_MILLI = 200_000;
 
@@ -62,7 +62,7 @@ final class SlotUploader {
      */
     CompletableFuture<Boolean> uploadSlot(List<String> keys, byte[] body, double load, TransferClass smallUploadClass) {
         boolean isDuplicated = shouldDuplicate();
-        budget.recordSlot(load, isDuplicated ? 2 : 1, computeStoreInterval());
+        budget.recordSlot(load, isDuplicated ? 2 : 1, Duration.ofNanos((long) (medianNanos / SLOTS_PER_LATENCY)));
         if (retryingStore.isThrottled()) {
             budget.recordThrottling();
         }
@@ -99,14 +99,6 @@ final class SlotUploader {
             timeout.cancel();
             medianNanos *= loop.getNanoTime() - startNanos > medianNanos ? MEDIAN_STEP : 1 / MEDIAN_STEP;
         });
-    }
-
-    /** A write waits for all earlier slots. If their latencies differ widely, more slots add more than they save. */
-    private Duration computeStoreInterval() {
-        double slotsPerLatency = spreadNanos > MIN_HEDGE_MARGIN.toNanos() / 2.0
-                ? WIDE_SPREAD_SLOTS_PER_LATENCY
-                : NARROW_SPREAD_SLOTS_PER_LATENCY;
-        return Duration.ofNanos((long) (medianNanos / slotsPerLatency));
     }
 
     /** Two PUTs a slot halve the number of slots, so a write waits longer by half the budget's interval between PUTs. */
