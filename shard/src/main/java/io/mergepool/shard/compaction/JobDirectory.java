@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class JobDirectory {
     private static final int MAX_REMEMBERED_REPORT_COUNT = 4096;
 
+    final RangeStagger stagger = new RangeStagger();
+
     private final HostContext context;
     private final NodeLease lease;
     private final Function<ShardId, @Nullable OwnedShard> shardLookup;

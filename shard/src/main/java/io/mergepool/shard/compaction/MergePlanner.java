@@ -45,6 +45,7 @@ public final class MergePlanner {
     private final OwnedShard shard;
     private final ShardJobs jobs;
     private final Backlog backlog;
+    private final RangeStagger stagger;
 
     private final Map<String, Long> flushNanosByDeltaName = new HashMap<>();
     /** A moving average. */
@@ -59,7 +60,8 @@ public final class MergePlanner {
     private long lastRunPlanningNanos;
     private long resumeNanos;
 
-    MergePlanner(HostContext context, OwnedShard shard, ShardJobs jobs, Backlog backlog) {
+    MergePlanner(HostContext context, OwnedShard shard, ShardJobs jobs, Backlog backlog, RangeStagger stagger) {
+        this.stagger = stagger;
         this.context = context;
         this.configuration = context.configuration.mergePolicy();
         this.shard = shard;
@@ -138,6 +140,7 @@ public final class MergePlanner {
         }
         if (includesRuns && countJobs(false) < MAX_RUN_JOB_COUNT) {
             lastRunPlanningNanos = lastPlanningNanos;
+            planStaggeredMerge();
             addRunJobs(createPolicy().selectRunMerges(captureState()));
             Set<String> unindexedNames = shard.getTable().getUnindexedFileNames();
             if (!unindexedNames.isEmpty()) {
@@ -153,6 +156,17 @@ public final class MergePlanner {
             }
         }
         storeTargetSequence();
+    }
+
+    private void planStaggeredMerge() {
+        MergePolicy policy = createPolicy();
+        MergePolicy.ShardState state = captureState();
+        List<RangeStagger.RangeSpace> ranges = policy.measureLargeRanges(state);
+        stagger.setRanges(shard.getTenantName(), shard.getId(), ranges);
+        if (!ranges.isEmpty() && fullTargetSequence == 0) {
+            double dueFraction = stagger.computeDueFraction(shard.getTenantName(), configuration.maxDeadRowRatio());
+            policy.selectStaggeredMerge(state, dueFraction).ifPresent(plan -> addRunJobs(List.of(plan)));
+        }
     }
 
     private void addRunJobs(List<MergePolicy.Plan> plans) {

@@ -25,6 +25,8 @@ final class MergePolicy {
         DELTA_COUNT,
         DELTA_AGE,
         DEAD_ROWS,
+        /** The range is merged before it reaches the dead-row ratio; see {@link RangeStagger}. */
+        STAGGER,
         HOT_SPOT,
         SIZE_TIER,
         RUN_COUNT,
@@ -178,6 +180,32 @@ final class MergePolicy {
         return plans;
     }
 
+    /** Returns the input of {@link RangeStagger}. A large range that has only one run counts too, as one without dead rows. */
+    List<RangeStagger.RangeSpace> measureLargeRanges(ShardState state) {
+        return KeyRanges.findRanges(state.files(), configuration.rangeBytes(), _ -> false).stream()
+                .filter(this::isLarge)
+                .map(range ->
+                        new RangeStagger.RangeSpace(KeyRanges.sumBytes(range), estimateDeadFraction(state, range)))
+                .toList();
+    }
+
+    /** Returns a merge of the free large range with the highest dead fraction, if that is at least {@code dueFraction}. */
+    Optional<Plan> selectStaggeredMerge(ShardState state, double dueFraction) {
+        return findRanges(state.files()).stream()
+                .filter(range ->
+                        isLarge(range) && state.areFree(range) && estimateDeadFraction(state, range) >= dueFraction)
+                .max(Comparator.comparingDouble(range -> estimateDeadFraction(state, range)))
+                .map(range -> new Plan(Trigger.STAGGER, range, true));
+    }
+
+    private boolean isLarge(List<FileMetadata> range) {
+        return KeyRanges.sumBytes(range) >= 2 * configuration.targetFileBytes();
+    }
+
+    private double estimateDeadFraction(ShardState state, List<FileMetadata> range) {
+        return ReclaimableSpace.estimate(state, range, retainedSequence).getDeadFraction();
+    }
+
     /** Returns merges of the free files of each range, and of the spanning runs, that include one of {@code names}. */
     List<Plan> selectRewrites(ShardState state, Trigger trigger, Set<String> names) {
 
@@ -248,8 +276,8 @@ final class MergePolicy {
         // Rewriting most of the small runs shortly before the whole range is merged would gain little.
         boolean isWholeMergeNear =
                 space.reachesRatio(configuration.maxDeadRowRatio() / 2) && runs.size() <= 2 * tierRunCount;
-        boolean isDeferrable = KeyRanges.sumBytes(range) >= 2 * configuration.targetFileBytes()
-                && !space.reachesRatio(OVERDUE_RATIO_FACTOR * configuration.maxDeadRowRatio());
+        boolean isDeferrable =
+                isLarge(range) && !space.reachesRatio(OVERDUE_RATIO_FACTOR * configuration.maxDeadRowRatio());
         return findWholeRangeTrigger(state, range, space)
                 .map(trigger -> new Plan(trigger, range, isDeferrable && trigger != Trigger.RUN_COUNT))
                 .or(() -> selectTier(runs, tierRunCount)
@@ -268,8 +296,8 @@ final class MergePolicy {
         if (state.isNearFileBound() && space.smallRunRowCount() > 0) {
             return Optional.of(Trigger.RUN_COUNT);
         }
-        double gainFraction = (double) space.smallRunRowCount() / (double) KeyRanges.sumRows(range)
-                + Math.max(space.rowFraction(), space.byteFraction());
+        double gainFraction =
+                (double) space.smallRunRowCount() / (double) KeyRanges.sumRows(range) + space.getDeadFraction();
         return state.isIdle() && gainFraction >= IDLE_MIN_GAIN_FRACTION ? Optional.of(Trigger.IDLE) : Optional.empty();
     }
 

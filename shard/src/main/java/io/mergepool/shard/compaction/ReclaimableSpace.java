@@ -50,6 +50,10 @@ record ReclaimableSpace(long smallRunRowCount, long rowCount, double rowFraction
 
     /** Returns whether the removed rows or bytes are at least {@code ratio} times the remaining ones. */
     boolean reachesRatio(double ratio) {
-        return Math.max(rowFraction, byteFraction) >= ratio / (1 + ratio);
+        return getDeadFraction() >= ratio / (1 + ratio);
+    }
+
+    double getDeadFraction() {
+        return Math.max(rowFraction, byteFraction);
     }
 }

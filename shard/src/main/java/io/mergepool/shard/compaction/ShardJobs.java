@@ -70,7 +70,7 @@ public final class ShardJobs {
         this.shard = shard;
         this.directory = directory;
         this.backlog = backlog;
-        this.planner = new MergePlanner(context, shard, this, backlog);
+        this.planner = new MergePlanner(context, shard, this, backlog, directory.stagger);
         this.installer = new ResultInstaller(context, shard, this);
         this.rowTracer = new RowTracer(context.metrics.installLatency, context.loop::getNanoTime);
     }
@@ -447,6 +447,7 @@ public final class ShardJobs {
     /** Fences every job. An install whose manifest edit is already queued still completes. */
     public void removeAllJobs() {
         List.copyOf(jobs.values()).forEach(this::removeJob);
+        directory.stagger.setRanges(shard.getTenantName(), shard.getId(), List.of());
     }
 
     /**

@@ -8,6 +8,7 @@ import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.MergeSpecification;
+import io.mergepool.protocol.ShardId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -78,6 +79,7 @@ final class MergePolicyModel {
     private final Workload workload;
     private final MergePolicyConfiguration configuration;
     private final MergePolicy policy;
+    private final RangeStagger stagger = new RangeStagger();
     private final RandomGenerator random = new SplittableRandom(1);
     private final List<FileMetadata> files = new ArrayList<>();
     /** A row is key (31 bits), sequence (31 bits) and a tombstone flag, so rows sort by key and then sequence. */
@@ -262,8 +264,14 @@ final class MergePolicyModel {
                     false,
                     0,
                     fullTargetSequence);
-            List<MergePolicy.Plan> plans =
-                    policy.selectDeltaMerge(state).map(List::of).orElseGet(() -> policy.selectRunMerges(state));
+            stagger.setRanges("tenant", ShardId.getDefaultInstance(), policy.measureLargeRanges(state));
+            double dueFraction = fullTargetSequence == 0
+                    ? stagger.computeDueFraction("tenant", configuration.maxDeadRowRatio())
+                    : Double.POSITIVE_INFINITY;
+            List<MergePolicy.Plan> plans = policy.selectDeltaMerge(state)
+                    .or(() -> policy.selectStaggeredMerge(state, dueFraction))
+                    .map(List::of)
+                    .orElseGet(() -> policy.selectRunMerges(state));
             if (plans.isEmpty()) {
                 return;
             }
