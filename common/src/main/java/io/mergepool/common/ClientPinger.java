@@ -1,7 +1,6 @@
 package io.mergepool.common;
 
 import io.grpc.Attributes;
-import io.grpc.Context;
 import io.grpc.ServerCall;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Sends HTTP/2 PING frames to the client of one connection. Frames arrive in order, so once a PING is acknowledged, the server
  * has read every cancellation that the client sent before the PING. Thread-safe.
  */
-public final class ClientPinger extends Http2FrameListenerDecorator {
+public final class ClientPinger extends Http2FrameListenerDecorator implements ClientProbe {
     private record TimedPing(long sendNanos, long sendEpochMillis, CompletableFuture<Long> acknowledgement) {
         /** The monotonic clock of a suspended machine may stand still. */
         boolean isWithin(Duration maxAge) {
@@ -28,9 +27,6 @@ public final class ClientPinger extends Http2FrameListenerDecorator {
                     && System.currentTimeMillis() - sendEpochMillis < maxAge.toMillis();
         }
     }
-
-    /** The pinger of a tenant's current call. */
-    public static final Context.Key<ClientPinger> CONTEXT_KEY = Context.key("pinger");
 
     static final Attributes.Key<ClientPinger> KEY = Attributes.Key.create("pinger");
 
@@ -95,7 +91,8 @@ public final class ClientPinger extends Http2FrameListenerDecorator {
     }
 
     /** Like {@link #sendPing}, but shares a PING younger than {@code maxAge}. Returns a {@link System#nanoTime} before it was sent. */
-    public synchronized CompletableFuture<Long> awaitRecentPing(Duration maxAge) {
+    @Override
+    public synchronized CompletableFuture<Long> probeClient(Duration maxAge) {
         if (recentPing == null || !recentPing.isWithin(maxAge)) {
             long sendNanos = System.nanoTime();
             recentPing = new TimedPing(

@@ -46,7 +46,8 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter {
     private final Duration idleTimeout;
     private final MessageDecoder decoder = new MessageDecoder();
     private final StartupHandshake handshake;
-    private final Cancellation cancellation = new Cancellation();
+    private final DisconnectionProbe probe;
+    private final Cancellation cancellation;
 
     /** Its monitor also guards the next three fields. */
     private final Queue<Task> tasks = new ArrayDeque<>();
@@ -70,6 +71,8 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter {
         this.environment = environment;
         this.registry = registry;
         this.channel = channel;
+        this.probe = new DisconnectionProbe(channel);
+        this.cancellation = new Cancellation(probe);
         this.idleTimeout = environment.services().limits().idleTimeout();
         this.handshake = new StartupHandshake(channel, tls, registry, decoder);
     }
@@ -101,6 +104,11 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter {
             input.release();
         }
         startTasks();
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        probe.recordRead();
     }
 
     private void readMessage(ByteBuf input) {

@@ -13,6 +13,7 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.mergepool.common.BearerTokens;
 import io.mergepool.common.ClientPinger;
+import io.mergepool.common.ClientProbe;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
@@ -131,7 +132,7 @@ public final class CallAuthenticator implements ServerInterceptor {
                         .withValues(
                                 CALLER_KEY,
                                 caller,
-                                ClientPinger.CONTEXT_KEY,
+                                ClientProbe.CONTEXT_KEY,
                                 caller.pinger().orElse(null)),
                 bearerToken == null ? returnToken(call, token) : call,
                 headers,

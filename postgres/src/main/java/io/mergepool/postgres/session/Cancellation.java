@@ -1,16 +1,24 @@
 package io.mergepool.postgres.session;
 
 import io.grpc.Context;
+import io.mergepool.common.ClientProbe;
 import org.jspecify.annotations.Nullable;
 
 /** Stops the statement that a connection is running. Thread-safe. */
 public final class Cancellation {
+    private final Context connectionContext;
+
     /** The query engine stops a query when the context that started it is cancelled. */
-    private Context.CancellableContext context = Context.ROOT.withCancellation();
+    private Context.CancellableContext context;
 
     private volatile @Nullable RuntimeException cause;
     private boolean isActive;
     private boolean isPermanent;
+
+    public Cancellation(ClientProbe probe) {
+        connectionContext = Context.ROOT.withValue(ClientProbe.CONTEXT_KEY, probe);
+        context = connectionContext.withCancellation();
+    }
 
     /** Does nothing while the connection waits for its next request. */
     public void cancelRequest(RuntimeException error) {
@@ -44,7 +52,7 @@ public final class Cancellation {
             return;
         }
         if (cause != null || !hasOpenPortals) {
-            context = Context.ROOT.withCancellation();
+            context = connectionContext.withCancellation();
         }
         isActive = false;
         cause = null;
