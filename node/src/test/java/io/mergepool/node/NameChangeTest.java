@@ -153,6 +153,9 @@ class NameChangeTest {
             [[1, 1, null]]                  | UPDATE t SET n = (SELECT count(*) FROM s WHERE c IS NULL)
             [[1, 0, null]]                  | UPDATE t SET n = 1 FROM s WHERE c IS NOT NULL
             [[1, 1, null]]                  | UPDATE t SET n = (SELECT count(*) FROM t u WHERE coalesce(u.c, 0) = 0)
+            [[1, 0, null]]                  | DELETE FROM t WHERE k IN (SELECT k FROM (SELECT * FROM t) u WHERE c IS NOT NULL)
+            [[1, 0, null], [2, 2, 2]]       | INSERT INTO t VALUES (2, 2, 2)
+            [[1, 0, null], [2, null, 2]]    | INSERT INTO t (k, c) VALUES (2, 2)
             [[1, 0, null], [2, 2, 2]]       | INSERT INTO t VALUES (2, 2, (SELECT 2))
             [[1, 0, null], [2, null, 2]]    | INSERT INTO t (k, c) VALUES (2, (SELECT 2))
             [[1, 0, null], [2, null, null]] | INSERT INTO t SELECT k + 1, c, c FROM t
@@ -282,6 +285,21 @@ class NameChangeTest {
         });
 
         assertThat(first.executeWithId("p", 1, sql)).isZero();
+
+        assertThat(first.queryRows("SELECT k, n FROM t")).containsExactly(List.of(1, 7));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "DELETE FROM t WHERE legacy IS NULL, DROP COLUMN legacy",
+        "UPDATE t SET n = legacy, RENAME COLUMN legacy TO unused"
+    })
+    void mutationOfRowsFailsAfterUsedColumnLosesItsName(String sql, String alteration) {
+        first.execute("CREATE TABLE t (k INT PRIMARY KEY, n INT, legacy INT)");
+        first.execute("INSERT INTO t (k, n) VALUES (1, 7)");
+        group.runBeforeNextStatementRecord(() -> second.execute("ALTER TABLE t " + alteration));
+
+        assertFails(ErrorCode.INVALID_ARGUMENT, () -> first.executeWithId("p", 1, sql));
 
         assertThat(first.queryRows("SELECT k, n FROM t")).containsExactly(List.of(1, 7));
     }
