@@ -45,6 +45,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [The merge kernel](merge-kernel.md)
 - [Merge policy](merge-policy.md)
 - [Staggered merges of key ranges](staggered-merges.md)
+- [A takeover reserve that follows the load](takeover-reserve.md)
 - [Overlapping short merges](merge-overlap.md)
 - [Fair shares: what decides who waits](fair-share.md)
 - [One fair share for a tenant of several groups](region-share.md)

@@ -66,7 +66,7 @@ jobs are checked only by `OverlapTest`, in virtual time.
 
 ## Not built
 
-**A smaller takeover reserve.** With a limit L, each member must keep what any one survivor would inherit below the bound minus L.
+**A smaller takeover reserve** ([built later](takeover-reserve.md)). With a limit L, each member must keep what any one survivor would inherit below the bound minus L.
 
 - A fixed L of two thirds, for three nodes, leaves one third of the bound to a tenant with one shard, which has half today.
 - The catalog cannot choose L, because any table may take the load. A table with one shard on a node sends it all to one survivor, and the headline has ten such tables.

@@ -22,11 +22,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each node has one shard, whose backlog no pool merges. */
+/** No pool merges the backlog. */
 @Timeout(180)
 @SlowTest
 class TakeoverBacklogTest {
     private static final int MAX_ROW_COUNT = 1000;
+    private static final int LARGE_MAX_ROW_COUNT = 4000;
     private static final int BATCH_ROW_COUNT = 100;
 
     @ParameterizedTest
@@ -61,6 +62,64 @@ class TakeoverBacklogTest {
                     .allSatisfy(peakRowCount -> assertThat(peakRowCount).isLessThanOrEqualTo(MAX_ROW_COUNT))
                     .anySatisfy(peakRowCount -> assertThat(peakRowCount).isGreaterThan(MAX_ROW_COUNT / 2));
         }
+    }
+
+    @Test
+    void admitsMoreThanHalfOfSpreadBacklogAndStaysWithinBound(@TempDir Path directory) throws Exception {
+        try (TestGroup group = new TestGroup(directory)) {
+            List<StorageNode> nodes = startThreeNodes(group);
+            MergepoolClient client = group.connect(nodes.getFirst(), group.createTenant("shop"));
+            MergepoolClient retryingClient = client.withRetryTimeout(Duration.ofMinutes(1));
+            retryingClient.execute("CREATE TABLE items (id BIGINT PRIMARY KEY) WITH (shard_count = 12)");
+            insertUntilRefused(retryingClient, client, "items");
+            for (StorageNode node : nodes) {
+                awaitAdmissionLimit(group, node, LARGE_MAX_ROW_COUNT * 65 / 100);
+            }
+            long rowCount = insertUntilRefused(retryingClient, client, "items");
+            assertThat(rowCount).isGreaterThan(3 * LARGE_MAX_ROW_COUNT * 54 / 100);
+
+            nodes.removeLast().close();
+
+            assertThat(retryingClient.queryRows("SELECT count(*) FROM items")).containsExactly(List.of(rowCount));
+            assertThat(nodes.stream().map(node -> readStatus(group, node).getPeakBacklogRowCount()))
+                    .allSatisfy(peakRowCount -> assertThat(peakRowCount).isLessThanOrEqualTo(LARGE_MAX_ROW_COUNT));
+            awaitAdmissionLimit(group, nodes.getFirst(), LARGE_MAX_ROW_COUNT / 2);
+        }
+    }
+
+    @Test
+    void givesHalfOfBoundBackToTableWithOneShard(@TempDir Path directory) throws Exception {
+        try (TestGroup group = new TestGroup(directory)) {
+            List<StorageNode> nodes = startThreeNodes(group);
+            MergepoolClient client = group.connect(nodes.getFirst(), group.createTenant("shop"));
+            MergepoolClient retryingClient = client.withRetryTimeout(Duration.ofMinutes(1));
+            retryingClient.execute("CREATE TABLE items (id BIGINT PRIMARY KEY) WITH (shard_count = 12)");
+            retryingClient.execute("CREATE TABLE events (id BIGINT PRIMARY KEY) WITH (shard_count = 1)");
+            insertUntilRefused(retryingClient, client, "items");
+            for (StorageNode node : nodes) {
+                awaitAdmissionLimit(group, node, LARGE_MAX_ROW_COUNT * 65 / 100);
+            }
+            retryingClient.execute("TRUNCATE items");
+
+            while (insertUntilRefused(retryingClient, client, "events") < LARGE_MAX_ROW_COUNT * 45 / 100) {
+                Thread.sleep(100);
+            }
+
+            for (StorageNode node : nodes) {
+                awaitAdmissionLimit(group, node, LARGE_MAX_ROW_COUNT / 2);
+            }
+        }
+    }
+
+    private static List<StorageNode> startThreeNodes(TestGroup group) throws Exception {
+        List<StorageNode> nodes = new ArrayList<>();
+        for (int index = 0; index < 3; index++) {
+            nodes.add(group.startNode("node-" + index, new ListenerOptions(), LARGE_MAX_ROW_COUNT));
+        }
+        for (StorageNode node : nodes) {
+            awaitAdmissionLimit(group, node, LARGE_MAX_ROW_COUNT / 2);
+        }
+        return nodes;
     }
 
     @Test

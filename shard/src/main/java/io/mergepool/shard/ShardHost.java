@@ -23,6 +23,7 @@ import io.mergepool.shard.catalog.TenantCatalogs;
 import io.mergepool.shard.compaction.ShardCompaction;
 import io.mergepool.shard.ownership.NodeMember;
 import io.mergepool.shard.wal.CommitSender;
+import io.mergepool.shard.write.TakeoverReserve;
 import io.mergepool.storage.ShardRead;
 import io.mergepool.storage.ShardSnapshot;
 import java.util.List;
@@ -166,8 +167,8 @@ public interface ShardHost {
     /** Fault injection; the caller checks that it is enabled. */
     CompletableFuture<Void> delayJobs(JobDelay delay);
 
-    /** Sets whether half of the backlog bound is reserved for the shards of a member that fails. At first it is not. */
-    void setTakeoverReserve(boolean hasReserve);
+    /** Sets the part of the backlog bound that is reserved for the shards of a member that fails. At first none is. */
+    void setTakeoverReserve(TakeoverReserve reserve);
 
     /** Returns the current figures. */
     CompletableFuture<NodeStatus> readStatus();

@@ -34,6 +34,7 @@ import io.mergepool.shard.ownership.ShardSet;
 import io.mergepool.shard.ownership.StoredManifest;
 import io.mergepool.shard.wal.CommitSender;
 import io.mergepool.shard.wal.ShardLog;
+import io.mergepool.shard.write.TakeoverReserve;
 import io.mergepool.storage.ShardRead;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.ShardTable;
@@ -444,8 +445,8 @@ public final class StorageShardHost implements ShardHost {
     }
 
     @Override
-    public void setTakeoverReserve(boolean hasReserve) {
-        context.executeOnLoop(() -> shards.backlog.setTakeoverReserve(hasReserve));
+    public void setTakeoverReserve(TakeoverReserve reserve) {
+        context.executeOnLoop(() -> shards.backlog.setTakeoverReserve(reserve));
     }
 
     @Override
@@ -458,7 +459,8 @@ public final class StorageShardHost implements ShardHost {
 
     @Override
     public CompletableFuture<ShardBacklogSizes> readShardBacklogs() {
-        return callAfterFetch(_ -> shards.listBacklogSizes());
+        return callAfterFetch(isFetched ->
+                shards.listBacklogSizes().toBuilder().setIsStale(!isFetched).build());
     }
 
     /** @param call receives whether the served shards have every row that was acknowledged before this call */

@@ -12,6 +12,7 @@ import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.write.BacklogBound;
+import io.mergepool.shard.write.TakeoverReserve;
 import io.mergepool.testsupport.DetectsRemoval;
 import java.time.Duration;
 import java.util.Arrays;
@@ -170,11 +171,11 @@ class AtomicAdmissionTest {
 
     @DetectsRemoval(SafetyRule.REFUSED_RECORD_IS_NEVER_LOGGED)
     void refusedRecordStaysOutWhenItsCauseEnds() {
-        second.host.setTakeoverReserve(true);
+        second.host.setTakeoverReserve(TakeoverReserve.HALF);
         simulator.waitForResult(commitRows(1, 450));
         assertFails(commitRows(1, 300), ErrorCode.RETRY_LATER);
 
-        second.host.setTakeoverReserve(false);
+        second.host.setTakeoverReserve(TakeoverReserve.NONE);
         simulator.advanceTime(Duration.ofMillis(300));
         second.process.pause(false);
         simulator.advanceTime(Duration.ofMillis(450));

@@ -12,6 +12,7 @@ import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.protocol.JobStatus;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.write.BacklogBound;
+import io.mergepool.shard.write.TakeoverReserve;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -53,7 +54,7 @@ class BacklogIsolationTest {
     @Test
     void submitsMergeForWriteThatWouldFillTakeoverReserve() {
         ScriptedCluster script = new ScriptedCluster(new BacklogBound(20_000, 1L << 30, 10_000));
-        script.owner.host.setTakeoverReserve(true);
+        script.owner.host.setTakeoverReserve(TakeoverReserve.HALF);
         long[] oversizedKeys = LongStream.range(0, 9500).toArray();
         script.upsertRows(1, LongStream.range(0, 1000).toArray());
 

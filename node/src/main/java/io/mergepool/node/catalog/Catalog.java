@@ -6,6 +6,7 @@ import io.mergepool.common.EventLoop;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.node.membership.Placement;
+import io.mergepool.node.membership.ReserveClaims;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.GroupCatalog;
 import io.mergepool.shard.BucketLayout;
@@ -237,6 +238,7 @@ public final class Catalog implements AutoCloseable {
         GroupCatalog.Builder builder = base.getMessage().toBuilder();
         update.change.accept(base, builder);
         Placement.assignOwnerlessShards(builder);
+        ReserveClaims.clearObsoleteClaims(builder);
         if (builder.build().equals(base.getMessage())) {
             return CompletableFuture.completedFuture(base);
         }

@@ -43,6 +43,7 @@ public final class Membership implements AutoCloseable {
     private final ShardHost host;
     private final ShardReconciler reconciler;
     private final ShardBalancer balancer;
+    private final ReserveUpdater reserveUpdater;
     private final LinkMonitor linkMonitor;
     private final FailureMonitor failureMonitor;
     private final IsolationDebouncer isolationDebouncer = new IsolationDebouncer();
@@ -58,7 +59,6 @@ public final class Membership implements AutoCloseable {
     private CompletableFuture<?> removal = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> linkUpdate = CompletableFuture.completedFuture(null);
 
-    private boolean hasTakeoverReserve;
     private long nextProbeNanos = System.nanoTime();
 
     public Membership(GroupMember self, Catalog catalog, Peers peers, ShardHost host) {
@@ -68,6 +68,7 @@ public final class Membership implements AutoCloseable {
         this.host = host;
         this.reconciler = new ShardReconciler(catalog, peers, host);
         this.balancer = new ShardBalancer(self, catalog, peers, host, wakeUps::release);
+        this.reserveUpdater = new ReserveUpdater(self, peers, host, wakeUps::release);
         this.linkMonitor = new LinkMonitor(peers::sendProbe);
         this.failureMonitor = new FailureMonitor(catalog, peers, host, linkMonitor);
     }
@@ -169,10 +170,11 @@ public final class Membership implements AutoCloseable {
                 removeDeadMembers();
                 reportBrokenLinks();
                 peers.pruneConnections();
-                // Read first, so that the missing shards include those of every member that this list lacks.
-                List<String> memberIds = listNodeIds(catalog.getSnapshot());
+                // Read first, so that the missing shards include those of every member that this version lacks.
+                GroupCatalog earlierCatalog = catalog.getSnapshot().getMessage();
                 isReconciled = reconciler.reconcileShards();
-                updateTakeoverReserve(memberIds);
+                reserveUpdater.updateReserve(
+                        earlierCatalog, reconciler.getMissingShards().isEmpty());
                 if (!balancer.takeShards(reconciler.getMissingShards())) {
                     isReady = true;
                 }
@@ -214,16 +216,6 @@ public final class Membership implements AutoCloseable {
             }
         }
         return false;
-    }
-
-    /** The last member keeps the reserve until it serves the inherited shards, because its backlog lacks them until then. */
-    private void updateTakeoverReserve(List<String> memberIds) {
-        boolean needsReserve = memberIds.stream().anyMatch(nodeId -> !nodeId.equals(self.getNodeId()))
-                || (hasTakeoverReserve && !reconciler.getMissingShards().isEmpty());
-        if (needsReserve != hasTakeoverReserve) {
-            hasTakeoverReserve = needsReserve;
-            host.setTakeoverReserve(needsReserve);
-        }
     }
 
     private void removeDeadMembers() {

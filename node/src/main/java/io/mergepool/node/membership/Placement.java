@@ -7,6 +7,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.node.catalog.CatalogSnapshot;
 import io.mergepool.protocol.CatalogTable;
 import io.mergepool.protocol.GroupCatalog;
@@ -15,6 +16,7 @@ import io.mergepool.protocol.ShardId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
@@ -47,14 +49,65 @@ public final class Placement {
         tables.forEach(table -> totalCounts.addAll(table.getNodeNamesList()));
     }
 
-    /** Gives each shard whose node is not a connected member to the member with the fewest. Returns those shards. */
+    /** Gives each shard whose node is not a connected member to its successor, or else to the member with the fewest. Returns those shards. */
     public static ListMultimap<String, ShardId> assignOwnerlessShards(GroupCatalog.Builder catalog) {
         Placement placement = new Placement(catalog);
         ListMultimap<String, ShardId> shardsByNodeName = ArrayListMultimap.create();
         if (!placement.nodeNames.isEmpty()) {
+            placement.tables.forEach(table -> placement.assignToSuccessors(table, shardsByNodeName));
             placement.tables.forEach(table -> placement.assignOwnerlessShards(table, shardsByNodeName));
         }
         return shardsByNodeName;
+    }
+
+    private void assignToSuccessors(CatalogTable.Builder table, ListMultimap<String, ShardId> shardsByNodeName) {
+        for (int shardIndex = 0; shardIndex < table.getSuccessorNamesCount(); shardIndex++) {
+            String successor = table.getSuccessorNames(shardIndex);
+            if (!nodeNames.contains(table.getNodeNames(shardIndex))
+                    && nodeNames.contains(successor)
+                    && SafetyRule.LOST_SHARD_GOES_TO_ITS_SUCCESSOR.isEnforced()) {
+                shardsByNodeName.put(successor, moveShard(table, shardIndex, successor));
+            }
+        }
+    }
+
+    /** Returns the stored successors of the shards of {@code nodeName}. */
+    static Map<ShardId, String> listSuccessors(GroupCatalog catalog, String nodeName) {
+        Map<ShardId, String> successorNames = new HashMap<>();
+        for (CatalogTable table : catalog.getTablesList()) {
+            for (int shardIndex = 0; shardIndex < table.getSuccessorNamesCount(); shardIndex++) {
+                if (table.getNodeNames(shardIndex).equals(nodeName)
+                        && !table.getSuccessorNames(shardIndex).isEmpty()) {
+                    successorNames.put(
+                            CatalogSnapshot.createShardId(table.getTableId(), shardIndex),
+                            table.getSuccessorNames(shardIndex));
+                }
+            }
+        }
+        return successorNames;
+    }
+
+    /** Returns the member that would get each shard of {@code nodeName} if that were lost now. */
+    static Map<ShardId, String> planSuccessors(GroupCatalog catalog, String nodeName) {
+        GroupCatalog.Builder next = catalog.toBuilder();
+        Membership.removeMembers(next, member -> member.getNodeName().equals(nodeName));
+        Map<ShardId, String> successorNames = new HashMap<>();
+        assignOwnerlessShards(next).forEach((successor, shard) -> successorNames.put(shard, successor));
+        return successorNames;
+    }
+
+    /** Stores {@link #planSuccessors}, which keeps the successors that are stored already. */
+    static void addSuccessors(GroupCatalog.Builder catalog, String nodeName) {
+        Map<Long, CatalogTable.Builder> tablesById =
+                Maps.uniqueIndex(catalog.getTablesBuilderList(), CatalogTable.Builder::getTableId);
+        planSuccessors(catalog.build(), nodeName).forEach((shard, successor) -> {
+            CatalogTable.Builder table = requireNonNull(tablesById.get(shard.getTableId()));
+            if (table.getNodeNames(shard.getShardIndex()).equals(nodeName)) {
+                table.addAllSuccessorNames(
+                        Collections.nCopies(table.getNodeNamesCount() - table.getSuccessorNamesCount(), ""));
+                table.setSuccessorNames(shard.getShardIndex(), successor);
+            }
+        });
     }
 
     private void assignOwnerlessShards(CatalogTable.Builder table, ListMultimap<String, ShardId> shardsByNodeName) {
@@ -174,6 +227,9 @@ public final class Placement {
         totalCounts.remove(table.getNodeNames(shardIndex));
         totalCounts.add(target);
         table.setNodeNames(shardIndex, target);
+        if (table.getSuccessorNamesCount() > 0) {
+            table.setSuccessorNames(shardIndex, "");
+        }
         return CatalogSnapshot.createShardId(table.getTableId(), shardIndex);
     }
 

@@ -187,15 +187,27 @@ final class ShardBalancer {
 
     private CompletableFuture<Selection> selectShards(CatalogSnapshot snapshot, List<ShardId> candidates) {
         int maxCount = Placement.computeStepSize(snapshot.getMessage());
+        int exposurePercent = new ReserveClaims(snapshot.getMessage())
+                .getClaim(self.getNodeName())
+                .getExposurePercent();
         return readBacklogs(snapshot, candidates)
                 .thenCombine(
-                        host.readStatus(), (sizes, status) -> selectWithinBound(candidates, sizes, status, maxCount));
+                        host.readStatus(),
+                        (sizes, status) -> selectWithinBound(candidates, sizes, status, exposurePercent, maxCount));
     }
 
     private static Selection selectWithinBound(
-            List<ShardId> candidates, Map<ShardId, OwnedBacklog> sizes, NodeStatus status, int maxCount) {
-        Size bound =
-                new Size(status.getMaxBacklogRowCount(), status.getMaxBacklogBytes(), status.getMaxBacklogFileCount());
+            List<ShardId> candidates,
+            Map<ShardId, OwnedBacklog> sizes,
+            NodeStatus status,
+            int exposurePercent,
+            int maxCount) {
+        // A moved shard has no successor at first, so below the default reserve any one member may inherit all of it.
+        double boundFraction = exposurePercent < ReserveClaims.DEFAULT_PERCENT ? exposurePercent / 100.0 : 1;
+        Size bound = new Size(
+                (long) (boundFraction * (double) status.getMaxBacklogRowCount()),
+                (long) (boundFraction * (double) status.getMaxBacklogBytes()),
+                status.getMaxBacklogFileCount());
         Size limit = new Size(
                 status.getAdmissionLimitRowCount(),
                 status.getAdmissionLimitBytes(),

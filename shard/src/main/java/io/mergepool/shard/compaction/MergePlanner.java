@@ -287,7 +287,7 @@ public final class MergePlanner {
     private boolean reachesDeltaThreshold(List<FileMetadata> deltas) {
         long bytes = DeltaFile.sumExpandedBytes(deltas);
         double threshold =
-                computeDeltaThreshold(backlog.getFraction(), backlog.getHeadroomFraction(shard.getTenantName()))
+                computeDeltaThreshold(backlog.getFraction(), shard.getBacklog().getHeadroomFraction())
                         / shard.getHostShardCount();
         return !shard.isLoaded()
                 || shard.getBacklog().isWriteWaitingForMerge()

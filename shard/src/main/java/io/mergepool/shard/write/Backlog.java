@@ -3,7 +3,10 @@ package io.mergepool.shard.write;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.NodeStatus;
+import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.write.BacklogSize.Unit;
+import io.mergepool.shard.write.SuccessorBacklogs.Exposure;
+import io.mergepool.shard.write.SuccessorBacklogs.ShardUsage;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -14,7 +17,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 
 /**
  * The node's un-compacted backlog by tenant, and admission below its limit; see docs/backpressure.md. A tenant's share
@@ -44,6 +46,7 @@ public final class Backlog {
     private static final long MIN_RETRY_AFTER_MILLIS = 200;
     private static final long MAX_RETRY_AFTER_MILLIS = 400;
     private static final List<Unit> UNITS = List.of(Unit.values());
+    private static final List<Unit> NEGOTIATED_UNITS = List.of(Unit.ROWS, Unit.BYTES);
 
     private final RandomGenerator random;
     private final MeterRegistry registry;
@@ -53,6 +56,14 @@ public final class Backlog {
 
     /** The part of the bound that writes may fill. */
     private BacklogSize limit;
+
+    /** The limit while no smaller reserve is negotiated. Flushes and merges follow it, so a higher limit is all left for delays. */
+    private BacklogSize baseLimit;
+
+    /** The limit of the shards that one member would inherit. */
+    private BacklogSize exposureLimit;
+
+    private final SuccessorBacklogs successors = new SuccessorBacklogs();
 
     /** The share of a tenant that is alone on the node. */
     private BacklogSize maxShare;
@@ -80,29 +91,53 @@ public final class Backlog {
         long maxMetadataBytes = (long) (METADATA_CAPACITY_FRACTION * heapCapacityBytes);
         this.bound = new BacklogSize(bound.maxRowCount(), bound.maxBytes(), bound.maxFileCount(), maxMetadataBytes);
         this.limit = this.bound;
+        this.baseLimit = this.bound;
+        this.exposureLimit = this.bound;
         this.maxShare = computeMaxShare(limit);
     }
 
-    /**
-     * Sets whether writes may fill only half of the bound. All of another member's backlog may be in one shard, so the other
-     * half is the room that its failure needs. File metadata gets half of what a takeover may load.
-     */
-    public void setTakeoverReserve(boolean hasReserve) {
-        this.hasReserve = hasReserve;
-        int divisor = hasReserve ? 2 : 1;
-        limit = new BacklogSize(
-                Math.ceilDiv(bound.rowCount(), divisor),
-                Math.ceilDiv(bound.bytes(), divisor),
-                Math.ceilDiv(bound.fileCount(), divisor),
-                hasReserve ? (long) (LOAD_LIMIT_FACTOR * bound.metadataBytes() / 2) : bound.metadataBytes());
+    /** The limits of files and their metadata are those of {@link TakeoverReserve#HALF} with any reserve. */
+    public void setTakeoverReserve(TakeoverReserve reserve) {
+        hasReserve = !reserve.equals(TakeoverReserve.NONE);
+        baseLimit = hasReserve ? computeLimit(TakeoverReserve.HALF.admissionPercent()) : bound;
+        limit = hasReserve ? computeLimit(reserve.admissionPercent()) : bound;
+        exposureLimit = hasReserve ? computeLimit(reserve.exposurePercent()) : bound;
+        successors.setSuccessorNames(reserve.successorNames());
         maxShare = computeMaxShare(limit);
         sharedTotal = tenants.values().stream()
                 .map(tenant -> tenant.loadedSize.limitSize(maxShare))
                 .reduce(BacklogSize.ZERO, BacklogSize::addSize);
     }
 
-    BacklogSize getAdmissionLimit() {
-        return limit;
+    /** File metadata gets half of what a takeover may load. */
+    private BacklogSize computeLimit(int percent) {
+        return new BacklogSize(
+                computePercentage(bound.rowCount(), percent),
+                computePercentage(bound.bytes(), percent),
+                Math.ceilDiv(bound.fileCount(), 2),
+                (long) (LOAD_LIMIT_FACTOR * bound.metadataBytes() / 2));
+    }
+
+    private static long computePercentage(long amount, int percent) {
+        return amount / 100 * percent + Math.ceilDiv(amount % 100 * percent, 100);
+    }
+
+    /** Returns the limit to which every fraction of this class refers. */
+    BacklogSize getBaseLimit() {
+        return baseLimit;
+    }
+
+    ShardUsage addShard(ShardId shard, TenantUsage tenant) {
+        return successors.addShard(shard, tenant);
+    }
+
+    private boolean limitsExposure() {
+        return !exposureLimit.equals(limit);
+    }
+
+    /** Returns nothing if the admission limit is reached first in any case. */
+    private List<Exposure> listExposures(ShardUsage shard) {
+        return limitsExposure() ? shard.listExposures() : List.of();
     }
 
     private static BacklogSize computeMaxShare(BacklogSize size) {
@@ -162,23 +197,43 @@ public final class Backlog {
 
     /** Returns the fraction of the row or byte limit, whichever is lower, that is left to divide between tenants. */
     double getFreeFraction() {
-        return 1 - computeFraction(sharedTotal.rowCount(), sharedTotal.bytes());
+        double fraction = computeFreeFraction(sharedTotal, limit);
+        return limitsExposure()
+                ? Math.min(fraction, computeFreeFraction(successors.computeLargestSize(), exposureLimit))
+                : fraction;
+    }
+
+    /** Scales {@code sizeLimit} to the admission limit. */
+    private double computeFreeFraction(BacklogSize size, BacklogSize sizeLimit) {
+        double usedFraction =
+                Math.max((double) size.rowCount() / sizeLimit.rowCount(), (double) size.bytes() / sizeLimit.bytes());
+        return (1 - usedFraction) * limit.rowCount() / baseLimit.rowCount();
     }
 
     /** Returns the fraction of the row or byte limit, whichever is higher, that the given amounts make up. */
     public double computeFraction(long rowCount, long bytes) {
-        return Math.max((double) rowCount / limit.rowCount(), (double) bytes / limit.bytes());
+        return Math.max((double) rowCount / baseLimit.rowCount(), (double) bytes / baseLimit.bytes());
     }
 
-    /** Returns the fraction of the nearest limit that {@code tenantName} may still add, or 0 if it is refused. */
-    public double getHeadroomFraction(String tenantName) {
-        TenantUsage tenant = tenants.get(tenantName);
-        BacklogSize size = tenant == null ? BacklogSize.ZERO : tenant.getSize();
+    /** Returns the fraction of the nearest limit that its tenant may still add to {@code shard}, or 0 if it is refused. */
+    double getHeadroomFraction(ShardUsage shard) {
+        BacklogSize size = shard.getTenant().getSize();
         double fraction = 1;
         for (Unit unit : UNITS) {
-            fraction = Math.min(fraction, computeHeadroom(size, unit) / limit.getAmount(unit));
+            fraction = Math.min(fraction, computeHeadroom(size, unit) / baseLimit.getAmount(unit));
+        }
+        for (Exposure exposure : listExposures(shard)) {
+            for (Unit unit : NEGOTIATED_UNITS) {
+                fraction = Math.min(fraction, computeHeadroom(exposure, unit) / baseLimit.getAmount(unit));
+            }
         }
         return Math.max(0, fraction);
+    }
+
+    private double computeHeadroom(Exposure exposure, Unit unit) {
+        return computeHeadroom(
+                exposure.tenantSize().getAmount(unit),
+                (double) exposureLimit.getAmount(unit) - exposure.totalSize().getAmount(unit));
     }
 
     private double computeHeadroom(BacklogSize tenantSize, Unit unit) {
@@ -214,10 +269,12 @@ public final class Backlog {
     }
 
     /** Returns the RETRY_LATER error for a write of {@code writeSize}, or nothing if the write is admitted. */
-    Optional<MergepoolException> findRefusal(TenantUsage tenant, BacklogSize writeSize) {
-        Optional<Unit> exceededUnit = findExceededUnit(tenant.getSize(), writeSize);
+    Optional<MergepoolException> findRefusal(ShardUsage shard, BacklogSize writeSize) {
+        TenantUsage tenant = shard.getTenant();
+        List<Exposure> exposures = listExposures(shard);
+        Optional<Unit> exceededUnit = findExceededUnit(tenant.getSize(), exposures, writeSize);
         if (exceededUnit.isEmpty()) {
-            exceededUnit = findReservedUnit(tenant, writeSize);
+            exceededUnit = findReservedUnit(tenant, exposures, writeSize);
             if (exceededUnit.isPresent()) {
                 tenant.reserveRefusalNanos = OptionalLong.of(getNanoTime.getAsLong());
             }
@@ -239,25 +296,46 @@ public final class Backlog {
             return createRefusal(
                     tenant,
                     "backlog_" + name,
-                    "The tenant's un-compacted backlog is at its bound on this storage node: %d %s, with %d of the node's %d in use"
+                    "The tenant's un-compacted backlog is at its bound on this storage node: %d %s, with %d of the node's %d in use%s"
                             .formatted(
                                     tenant.getSize().getAmount(unit),
                                     name,
                                     total.getAmount(unit),
-                                    limit.getAmount(unit)));
+                                    limit.getAmount(unit),
+                                    describeExposure(exposures, unit)));
         });
     }
 
-    private Optional<Unit> findExceededUnit(BacklogSize size, BacklogSize writeSize) {
+    private String describeExposure(List<Exposure> exposures, Unit unit) {
+        return exposures.stream()
+                .filter(_ -> NEGOTIATED_UNITS.contains(unit))
+                .map(exposure -> exposure.totalSize().getAmount(unit))
+                .max(Long::compare)
+                .map(amount -> ", and %d of the %d that one member may inherit"
+                        .formatted(amount, exposureLimit.getAmount(unit)))
+                .orElse("");
+    }
+
+    private Optional<Unit> findExceededUnit(BacklogSize size, List<Exposure> exposures, BacklogSize writeSize) {
         for (Unit unit : UNITS) {
-            double headroom = computeHeadroom(size, unit);
-            if (headroom <= 0
-                    || (writeSize.getAmount(unit) > headroom
-                            && sharedTotal.getAmount(unit) >= OVERSIZED_WRITE_FRACTION * limit.getAmount(unit))) {
+            double oversizedAmount = OVERSIZED_WRITE_FRACTION * baseLimit.getAmount(unit);
+            boolean isBacklogLow = sharedTotal.getAmount(unit) < oversizedAmount;
+            long amount = writeSize.getAmount(unit);
+            if (isRefused(amount, computeHeadroom(size, unit), isBacklogLow)
+                    || (NEGOTIATED_UNITS.contains(unit)
+                            && exposures.stream()
+                                    .anyMatch(exposure -> isRefused(
+                                            amount,
+                                            computeHeadroom(exposure, unit),
+                                            isBacklogLow && amount > oversizedAmount)))) {
                 return Optional.of(unit);
             }
         }
         return Optional.empty();
+    }
+
+    private static boolean isRefused(long amount, double headroom, boolean mayExceedHeadroom) {
+        return headroom <= 0 || (amount > headroom && !mayExceedHeadroom);
     }
 
     /**
@@ -265,7 +343,7 @@ public final class Backlog {
      * merge of the tenant's backlog. It waits for one merge only, because under steady ingest the backlog is never empty, and
      * not for other tenants' merges, which may be paused.
      */
-    private Optional<Unit> findReservedUnit(TenantUsage tenant, BacklogSize writeSize) {
+    private Optional<Unit> findReservedUnit(TenantUsage tenant, List<Exposure> exposures, BacklogSize writeSize) {
         BacklogSize size = tenant.loadedSize;
         if (!hasReserve
                 || size.rowCount() == 0
@@ -273,8 +351,11 @@ public final class Backlog {
                 || isRecent(tenant.mergeInstallNanos)) {
             return Optional.empty();
         }
-        return Stream.of(Unit.ROWS, Unit.BYTES)
-                .filter(unit -> sharedTotal.getAmount(unit) + writeSize.getAmount(unit) > limit.getAmount(unit))
+        return NEGOTIATED_UNITS.stream()
+                .filter(unit -> sharedTotal.getAmount(unit) + writeSize.getAmount(unit) > limit.getAmount(unit)
+                        || exposures.stream()
+                                .anyMatch(exposure -> exposure.totalSize().getAmount(unit) + writeSize.getAmount(unit)
+                                        > exposureLimit.getAmount(unit)))
                 .findFirst();
     }
 
@@ -317,10 +398,13 @@ public final class Backlog {
                 .setAdmissionLimitFileCount(limit.fileCount());
         tenants.forEach((tenantName, tenant) -> {
             BacklogSize size = tenant.getSize();
-            boolean isRefusingWrites =
-                    findExceededUnit(size, tenant.refusedSize).isPresent()
-                            || isWriteWaitingForMerge(tenant)
-                            || tenant.unloadedSize.rowCount() > 0;
+            boolean isRefusingWrites = findExceededUnit(
+                                    size,
+                                    limitsExposure() ? successors.listExposures(tenant) : List.of(),
+                                    tenant.refusedSize)
+                            .isPresent()
+                    || isWriteWaitingForMerge(tenant)
+                    || tenant.unloadedSize.rowCount() > 0;
             if (size.rowCount() > 0
                     || size.bytes() > 0
                     || size.fileCount() > 0

@@ -45,6 +45,10 @@ record BacklogSize(long rowCount, long bytes, long fileCount, long metadataBytes
                 metadataBytes - other.metadataBytes);
     }
 
+    BacklogSize computeMaximum(BacklogSize other) {
+        return addSize(other).subtractSize(limitSize(other));
+    }
+
     BacklogSize limitSize(BacklogSize limit) {
         return new BacklogSize(
                 Math.min(rowCount, limit.rowCount),

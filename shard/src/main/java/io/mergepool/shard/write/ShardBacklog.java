@@ -43,7 +43,7 @@ public final class ShardBacklog implements AutoCloseable {
     private static final Duration UNLOADED_READ_RETRY_AFTER = Duration.ofSeconds(1);
 
     private final Backlog backlog;
-    private final String tenantName;
+    private final SuccessorBacklogs.ShardUsage usage;
     private final TenantUsage tenant;
     private TableSchema schema;
     private MemtableSize.Estimator estimator;
@@ -71,8 +71,8 @@ public final class ShardBacklog implements AutoCloseable {
     /** Counts the files of a claimed shard, and decides whether it is loaded. */
     public ShardBacklog(HostContext context, Backlog backlog, Manifest manifest) {
         this.backlog = backlog;
-        this.tenantName = manifest.getTenantName();
         this.tenant = backlog.getTenant(manifest.getTenantName());
+        this.usage = backlog.addShard(manifest.getShard(), tenant);
         this.schema = TableSchema.fromMessage(manifest.getSchema());
         this.estimator = MemtableSize.createEstimator(schema);
         this.keyMemory = new KeyMemory(schema);
@@ -152,6 +152,7 @@ public final class ShardBacklog implements AutoCloseable {
     void addReservedSize(BacklogSize change) {
         if (SafetyRule.GRANT_IS_RESERVED_IN_BACKLOG.isEnforced()) {
             backlog.addShareUsage(tenant, change);
+            usage.addSize(change);
         }
     }
 
@@ -165,7 +166,7 @@ public final class ShardBacklog implements AutoCloseable {
                             .formatted(largeRowBytes, LARGE_ROW_BYTES, MAX_ADMITTED_LARGE_ROW_BYTES)));
         }
         return isLoaded
-                ? backlog.findRefusal(tenant, writeSize)
+                ? backlog.findRefusal(usage, writeSize)
                 : Optional.of(backlog.createRefusal(tenant, "shard_unloaded", UNLOADED_MESSAGE));
     }
 
@@ -188,10 +189,15 @@ public final class ShardBacklog implements AutoCloseable {
         return backlog.computeFraction(rowCount, estimator.estimateBytes(rowCount, expandedBytes));
     }
 
+    /** Returns the fraction of the nearest limit that the tenant may still add to this shard, or 0 if it is refused. */
+    public double getHeadroomFraction() {
+        return backlog.getHeadroomFraction(usage);
+    }
+
     /** Returns an amount of rows that the tenant may still add. Its rows and its bytes each get half of the byte bound's rest. */
     LogVolume computeCredit() {
-        double fraction = largeRowBytes >= MAX_ADMITTED_LARGE_ROW_BYTES ? 0 : backlog.getHeadroomFraction(tenantName);
-        BacklogSize limit = backlog.getAdmissionLimit();
+        double fraction = largeRowBytes >= MAX_ADMITTED_LARGE_ROW_BYTES ? 0 : getHeadroomFraction();
+        BacklogSize limit = backlog.getBaseLimit();
         double heapBytes = fraction * limit.bytes() / 2;
         return LogVolume.newBuilder()
                 .setRowCount((long) Math.min(fraction * limit.rowCount(), heapBytes / estimator.estimateRowBytes(1, 0)))
@@ -281,7 +287,9 @@ public final class ShardBacklog implements AutoCloseable {
         BacklogSize size = isClosed
                 ? BacklogSize.ZERO
                 : new BacklogSize(rowCount, memtableBytes + unflushedBytes, fileCount, metadataBytes);
-        backlog.addSize(tenant, size.subtractSize(countedSize), isLoaded);
+        BacklogSize change = size.subtractSize(countedSize);
+        backlog.addSize(tenant, change, isLoaded);
+        usage.addSize(change);
         countedSize = size;
     }
 
@@ -289,6 +297,7 @@ public final class ShardBacklog implements AutoCloseable {
     public void close() {
         isClosed = true;
         setFiles(List.of(), 0);
+        usage.close();
         memtableMemory.close();
         metadataMemory.close();
     }

@@ -2,10 +2,14 @@ package io.mergepool.shard.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergepool.common.MergepoolException;
+import io.mergepool.protocol.ShardId;
 import io.mergepool.testsupport.ExpectedFailure;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,9 +25,18 @@ class BacklogTest {
     private final TenantUsage large = backlog.getTenant("large");
     private final TenantUsage small = backlog.getTenant("small");
 
+    private Optional<MergepoolException> findRefusal(TenantUsage tenant, BacklogSize writeSize) {
+        return backlog.findRefusal(backlog.addShard(ShardId.getDefaultInstance(), tenant), writeSize);
+    }
+
+    private double getHeadroomFraction(String tenantName) {
+        return backlog.getHeadroomFraction(
+                backlog.addShard(ShardId.getDefaultInstance(), backlog.getTenant(tenantName)));
+    }
+
     private int countAdmittedWrites(TenantUsage tenant, BacklogSize writeSize) {
         int writeCount = 0;
-        for (; backlog.findRefusal(tenant, writeSize).isEmpty(); writeCount++) {
+        for (; findRefusal(tenant, writeSize).isEmpty(); writeCount++) {
             backlog.addSize(tenant, writeSize, true);
         }
         return writeCount;
@@ -34,8 +47,8 @@ class BacklogTest {
     void stopsTenantBelowEachLimitAndAdmitsAnother(long rowCount, long bytes, long fileCount, String expectedCause) {
         BacklogSize writeSize = new BacklogSize(rowCount, bytes, fileCount);
         assertThat(countAdmittedWrites(large, writeSize)).isEqualTo(1600);
-        assertThat(backlog.getHeadroomFraction("large")).isZero();
-        assertThat(backlog.getHeadroomFraction("unknown")).isBetween(0.055, 0.056);
+        assertThat(getHeadroomFraction("large")).isZero();
+        assertThat(getHeadroomFraction("unknown")).isBetween(0.055, 0.056);
         assertThat(countAdmittedWrites(small, writeSize)).isEqualTo(94);
         assertThat(registry.counter("mergepool.tenant.refusals", "tenant", "large", "cause", expectedCause)
                         .count())
@@ -67,15 +80,74 @@ class BacklogTest {
     void dividesAdmissionLimitAndLoadsShardsUpToBound() {
         countAdmittedWrites(large, ONE_ROW);
 
-        backlog.setTakeoverReserve(true);
+        backlog.setTakeoverReserve(TakeoverReserve.HALF);
 
         assertThat(countAdmittedWrites(large, ONE_ROW)).isZero();
         assertThat(countAdmittedWrites(small, ONE_ROW)).isEqualTo(47);
         assertThat(backlog.canLoadBytes(large, 1700)).isTrue();
 
-        backlog.setTakeoverReserve(false);
+        backlog.setTakeoverReserve(TakeoverReserve.NONE);
 
         assertThat(countAdmittedWrites(small, ONE_ROW)).isEqualTo(47);
+    }
+
+    private static ShardId createShardId(int shardIndex) {
+        return ShardId.newBuilder().setShardIndex(shardIndex).build();
+    }
+
+    /** Shards 0 and 1 have different successors, and other shards have none. */
+    private SuccessorBacklogs.ShardUsage addShardWithSmallerReserve(int shardIndex, TenantUsage tenant) {
+        backlog.setTakeoverReserve(new TakeoverReserve(65, 35, Map.of(createShardId(0), "b", createShardId(1), "c")));
+        return backlog.addShard(createShardId(shardIndex), tenant);
+    }
+
+    private int countAdmittedShardWrites(SuccessorBacklogs.ShardUsage shard, BacklogSize writeSize) {
+        int writeCount = 0;
+        for (; backlog.findRefusal(shard, writeSize).isEmpty(); writeCount++) {
+            backlog.addSize(shard.getTenant(), writeSize, true);
+            shard.addSize(writeSize);
+        }
+        return writeCount;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "0, 1"})
+    void limitsBacklogOfEachSuccessorAndLeavesSomeToSmallerTenant(long rowCount, long bytes) {
+        BacklogSize writeSize = new BacklogSize(rowCount, bytes, 0);
+        SuccessorBacklogs.ShardUsage firstShard = addShardWithSmallerReserve(0, large);
+
+        assertThat(countAdmittedShardWrites(firstShard, writeSize)).isEqualTo(560);
+        assertThat(backlog.getHeadroomFraction(firstShard)).isZero();
+        assertThat(backlog.findRefusal(firstShard, writeSize).orElseThrow())
+                .hasMessageContaining("560 of the 595 that one member may inherit");
+        assertThat(countAdmittedShardWrites(addShardWithSmallerReserve(2, large), writeSize))
+                .isZero();
+        assertThat(countAdmittedShardWrites(addShardWithSmallerReserve(1, large), writeSize))
+                .isEqualTo(480);
+        assertThat(countAdmittedShardWrites(addShardWithSmallerReserve(0, small), writeSize))
+                .isEqualTo(32);
+    }
+
+    @Test
+    void countsShardWithoutSuccessorTowardEveryMemberUntilItIsClosed() {
+        SuccessorBacklogs.ShardUsage unassignedShard = addShardWithSmallerReserve(2, large);
+        assertThat(countAdmittedShardWrites(unassignedShard, ONE_ROW)).isEqualTo(560);
+        SuccessorBacklogs.ShardUsage assignedShard = addShardWithSmallerReserve(0, large);
+        assertThat(backlog.findRefusal(assignedShard, ONE_ROW)).isPresent();
+
+        unassignedShard.close();
+
+        assertThat(backlog.findRefusal(assignedShard, ONE_ROW)).isEmpty();
+    }
+
+    @Test
+    void refusesLargeWriteThatExceedsOnlyTheLimitOfItsSuccessor() {
+        SuccessorBacklogs.ShardUsage shard = addShardWithSmallerReserve(0, large);
+        assertThat(countAdmittedShardWrites(shard, new BacklogSize(300, 0, 0))).isEqualTo(1);
+
+        assertThat(backlog.findRefusal(shard, new BacklogSize(500, 0, 0))).isPresent();
+        backlog.recordMergeInstall(large);
+        assertThat(backlog.findRefusal(shard, new BacklogSize(500, 0, 0))).isEmpty();
     }
 
     @Test
@@ -87,23 +159,23 @@ class BacklogTest {
     @ParameterizedTest
     @CsvSource({"300, 0, 550, 0", "0, 300, 0, 550"})
     void refusesWriteIntoReserveUntilMergeOfItsTenant(long rowCount, long bytes, long freeRowCount, long freeBytes) {
-        backlog.setTakeoverReserve(true);
+        backlog.setTakeoverReserve(TakeoverReserve.HALF);
         backlog.addSize(large, new BacklogSize(Math.max(1, rowCount), bytes, 0), true);
         BacklogSize oversizedWrite = new BacklogSize(freeRowCount + 1, freeBytes + 1, 0);
-        assertThat(backlog.findRefusal(large, new BacklogSize(freeRowCount, freeBytes, 0)))
+        assertThat(findRefusal(large, new BacklogSize(freeRowCount, freeBytes, 0)))
                 .isEmpty();
         assertThat(backlog.isWriteWaitingForMerge(large)).isFalse();
 
         backlog.recordMergeInstall(small);
-        assertThat(backlog.findRefusal(large, oversizedWrite)).isPresent();
+        assertThat(findRefusal(large, oversizedWrite)).isPresent();
         assertThat(backlog.isWriteWaitingForMerge(large)).isTrue();
 
         backlog.recordMergeInstall(large);
-        assertThat(backlog.findRefusal(large, oversizedWrite)).isEmpty();
+        assertThat(findRefusal(large, oversizedWrite)).isEmpty();
         assertThat(backlog.isWriteWaitingForMerge(large)).isFalse();
 
         nanoTime += Duration.ofSeconds(5).toNanos();
-        assertThat(backlog.findRefusal(large, oversizedWrite)).isPresent();
+        assertThat(findRefusal(large, oversizedWrite)).isPresent();
 
         nanoTime += Duration.ofSeconds(5).toNanos();
         assertThat(backlog.isWriteWaitingForMerge(large)).isFalse();
@@ -113,35 +185,35 @@ class BacklogTest {
     void admitsOversizedWriteWithoutMergeOnOnlyMember() {
         backlog.addSize(large, new BacklogSize(300, 0, 0), true);
 
-        assertThat(backlog.findRefusal(large, new BacklogSize(5000, 0, 0))).isEmpty();
+        assertThat(findRefusal(large, new BacklogSize(5000, 0, 0))).isEmpty();
     }
 
     @Test
     void admitsWriteAboveLimitBesideBacklogOfPausedTenant() {
-        backlog.setTakeoverReserve(true);
+        backlog.setTakeoverReserve(TakeoverReserve.HALF);
         backlog.addSize(small, new BacklogSize(300, 0, 0), true);
         backlog.addSize(large, new BacklogSize(50, 0, 0), true);
 
-        assertThat(backlog.findRefusal(large, new BacklogSize(5000, 0, 0))).isEmpty();
+        assertThat(findRefusal(large, new BacklogSize(5000, 0, 0))).isEmpty();
     }
 
     @Test
     @ExpectedFailure("A tenant with a negligible backlog may take the node into its reserve with one write")
     void keepsReserveAgainstFirstWriteOfTenant() {
-        backlog.setTakeoverReserve(true);
+        backlog.setTakeoverReserve(TakeoverReserve.HALF);
         backlog.addSize(small, new BacklogSize(300, 0, 0), true);
 
-        assertThat(backlog.findRefusal(large, new BacklogSize(700, 0, 0))).isPresent();
+        assertThat(findRefusal(large, new BacklogSize(700, 0, 0))).isPresent();
     }
 
     @Test
     @ExpectedFailure("The owner's admission does not subtract the credit that log leaders hold")
     void keepsReserveWhileLeadersHoldCredit() {
-        backlog.setTakeoverReserve(true);
+        backlog.setTakeoverReserve(TakeoverReserve.HALF);
         backlog.addSize(large, new BacklogSize(300, 0, 0), true);
         backlog.addSize(small, new BacklogSize(300, 0, 0), true);
-        long limitRowCount = backlog.getAdmissionLimit().rowCount();
-        long creditRowCount = (long) (0.4 * backlog.getHeadroomFraction("large") * limitRowCount);
+        long limitRowCount = backlog.getBaseLimit().rowCount();
+        long creditRowCount = (long) (0.4 * getHeadroomFraction("large") * limitRowCount);
 
         List.of(large, small).forEach(tenant -> countAdmittedWrites(tenant, ONE_ROW));
         backlog.addSize(large, new BacklogSize(creditRowCount, 0, 0), true);
@@ -151,7 +223,7 @@ class BacklogTest {
 
     @Test
     void loadsKeysOfMemberAtItsMetadataLimit() {
-        backlog.setTakeoverReserve(true);
+        backlog.setTakeoverReserve(TakeoverReserve.HALF);
         int keyBytes = countAdmittedWrites(large, new BacklogSize(0, 0, 0, 1));
         backlog.addLoadedKeyBytes(large, keyBytes);
 
@@ -162,8 +234,8 @@ class BacklogTest {
     void limitsFileMetadataAndLeavesSmallShareAfterTakeover() {
         BacklogSize writeSize = new BacklogSize(0, 0, 0, 1);
         assertThat(countAdmittedWrites(large, writeSize)).isEqualTo(1600);
-        assertThat(backlog.getHeadroomFraction("large")).isZero();
-        assertThat(backlog.findRefusal(large, ONE_ROW).orElseThrow()).hasMessageContaining("metadata");
+        assertThat(getHeadroomFraction("large")).isZero();
+        assertThat(findRefusal(large, ONE_ROW).orElseThrow()).hasMessageContaining("metadata");
 
         backlog.addSize(backlog.getTenant("inherited"), new BacklogSize(0, 0, 0, 1600), true);
 
