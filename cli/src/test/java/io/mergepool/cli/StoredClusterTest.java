@@ -10,6 +10,8 @@ import io.mergepool.cluster.Role;
 import io.mergepool.cluster.Signal;
 import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.FileKind;
+import io.mergepool.protocol.FileMetadata;
+import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.TableReference;
 import io.mergepool.store.ObjectStore.ObjectSummary;
 import io.mergepool.store.S3ObjectStore;
@@ -20,8 +22,12 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
@@ -34,7 +40,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Opens the committed bucket of a cluster of each released format version, which crashed. It holds a catalog, leases,
  * manifests, base files, delta files with tombstones, and rows that are only in the WAL. From version 2 on it also holds
  * an altered table with a version column, a dropped partition, and the ids of requests. From version 4 on it also holds the
- * files of a bulk commit, and edits of a table just before the crash.
+ * files of two bulk commits, and edits of a table just before the crash.
  */
 @SlowTest
 class StoredClusterTest {
@@ -127,9 +133,10 @@ class StoredClusterTest {
                     .isEqualTo("lsn,balance\n7,26\n");
             assertThat(cluster.runSql(TENANT_NAME, "SELECT * FROM visits ORDER BY id"))
                     .isEqualTo("day,id,page\n2026-01-01,2,home\n2026-01-02,3,\n");
-            assertThat(cluster.runSql(
-                            TENANT_NAME, "SELECT count(*) AS row_count, sum(length(body)) AS size FROM documents"))
-                    .isEqualTo("row_count,size\n81,%d\n".formatted(1_000_000 + 80 * 1_000_002));
+            assertThat(listFiles(cluster, "documents")).anyMatch(file -> file.getSequenceOffset() > 0);
+            assertThat(cluster.runSql(TENANT_NAME, """
+                    SELECT left(body, 1) AS letter, count(*) AS row_count, max(id) AS id FROM documents
+                    GROUP BY 1 ORDER BY 1""")).isEqualTo("letter,row_count,id\nx,70,70\ny,89,160\n");
             cluster.runCommand("table", "verify", "--tenant", TENANT_NAME, "--table=documents")
                     .requireOutput();
         }
@@ -171,16 +178,21 @@ class StoredClusterTest {
     }
 
     private static long countUnindexedFiles(TestCluster cluster) throws IOException {
+        return listFiles(cluster, "orders").stream()
+                .filter(file -> file.getKind() == FileKind.BASE && file.getKeyIndexOffset() == 0)
+                .count();
+    }
+
+    private static List<FileMetadata> listFiles(TestCluster cluster, String tableName) throws IOException {
         LocalCluster processes = cluster.getLocalCluster();
         TableReference table = TableReference.newBuilder()
                 .setTenantName(TENANT_NAME)
-                .setTableName("orders")
+                .setTableName(tableName)
                 .build();
         try (MergepoolClient client = processes.connect(processes.loadTenantToken(TENANT_NAME))) {
             return client.callAdmin(AdminServiceGrpc.getGetManifestsMethod(), table).getManifestsList().stream()
                     .flatMap(manifest -> manifest.getFilesList().stream())
-                    .filter(file -> file.getKind() == FileKind.BASE && file.getKeyIndexOffset() == 0)
-                    .count();
+                    .toList();
         }
     }
 
@@ -205,8 +217,9 @@ class StoredClusterTest {
             cluster.runCommand("compact", "--tenant", TENANT_NAME, "--table=samples", "--wait")
                     .requireOutput();
             cluster.runSql(TENANT_NAME, CREATE_DOCUMENTS);
+            loadDocuments(cluster);
             cluster.runCommand("tenant", "pause-compaction", TENANT_NAME).requireOutput();
-            cluster.runSql(TENANT_NAME, "DELETE FROM documents WHERE id = 7");
+            cluster.runSql(TENANT_NAME, "DELETE FROM documents WHERE id IN (7, 77)");
             cluster.runSql(TENANT_NAME, CREATE_ACCOUNTS + ";" + CREATE_VISITS);
             changeAccounts(cluster, "flushed");
             writeRows(cluster, model, "delta");
@@ -232,6 +245,35 @@ class StoredClusterTest {
                 }
             }
             return entries;
+        }
+    }
+
+    /** Writes the ids 71 to 160 in a blind bulk commit. A row that is written while it waits gives its files a sequence_offset. */
+    private static void loadDocuments(TestCluster cluster) throws Exception {
+        Path file = Files.writeString(
+                cluster.getLocalCluster().getDataDirectory().resolve("documents.csv"),
+                IntStream.rangeClosed(71, 160)
+                        .mapToObj(id -> id + "," + "y".repeat(1_000_000) + id + "\n")
+                        .collect(Collectors.joining("", "id,body\n", "")));
+        cluster.runCommand("tenant", "pause-compaction", TENANT_NAME).requireOutput();
+        CompletableFuture<CommandResult> load = CompletableFuture.supplyAsync(
+                () -> cluster.runCommand("load", "--tenant", TENANT_NAME, "--table=documents", file.toString()),
+                Thread::startVirtualThread);
+        TestCluster.waitUntil("both shards have the begin record", () -> countOpenBulkCommits(cluster) == 2);
+        cluster.runSql(TENANT_NAME, "INSERT INTO documents VALUES (160, 'replaced')");
+        cluster.runCommand("tenant", "resume-compaction", TENANT_NAME).requireOutput();
+        load.join().requireOutput();
+    }
+
+    private static long countOpenBulkCommits(TestCluster cluster) {
+        try (S3ObjectStore store = cluster.openStore()) {
+            return store.list("").join().stream()
+                    .map(ObjectSummary::key)
+                    .filter(key -> key.endsWith("/manifest"))
+                    .map(key -> StoredMessages.decodeMessage(
+                            key, store.get(key).join().orElseThrow().body(), Manifest.parser()))
+                    .filter(Manifest::hasBulk)
+                    .count();
         }
     }
 
