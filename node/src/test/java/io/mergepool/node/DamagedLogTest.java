@@ -11,6 +11,7 @@ import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.TenantDeletion;
+import io.mergepool.protocol.TenantUpdate;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.store.StoredMessages;
 import io.mergepool.testsupport.SlowTest;
@@ -74,9 +75,10 @@ class DamagedLogTest {
         assertThat(laterClient.queryRows("SHOW TABLES")).containsExactly(List.of("other"));
     }
 
+    /** The procedure of "A lost log stream" in docs/recovery.md. */
     @ParameterizedTest
     @ValueSource(strings = {"/slots/ /copies/", "/leader"})
-    void deletesTenantWhoseStreamCannotBeRecovered(String keyParts) throws Exception {
+    void replacesTenantWhoseStreamCannotBeRecovered(String keyParts) throws Exception {
         client.execute("INSERT INTO t VALUES (1)");
         ShardId shard = node.getCatalogLog()
                 .readTenant("shop")
@@ -107,5 +109,18 @@ class DamagedLogTest {
                                 key, group.store.get(key).join().orElseThrow().body(), Manifest.parser())
                         .getIsDropped())
                 .isTrue();
+
+        laterNode.close();
+        group.deleteKeys(streamKey -> streamKey.contains("/wal/"));
+        StorageNode newNode = group.startNode("c");
+        String newToken = group.connect(newNode, group.secrets.adminToken())
+                .callAdmin(
+                        AdminServiceGrpc.getCreateTenantMethod(),
+                        TenantUpdate.newBuilder().setTenantName("shop").build())
+                .getToken();
+        MergepoolClient newClient = group.connect(newNode, newToken);
+        newClient.execute("CREATE TABLE t (k INT PRIMARY KEY)");
+        newClient.execute("INSERT INTO t VALUES (2)");
+        assertThat(newClient.queryRows("SELECT k FROM t")).containsExactly(List.of(2));
     }
 }

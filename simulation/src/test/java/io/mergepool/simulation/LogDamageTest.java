@@ -663,7 +663,6 @@ class LogDamageTest {
         simulator.waitForResult(script.owner.host.stop());
     }
 
-    /** The procedure of "Lost objects" in docs/recovery.md. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void servesNewShardAfterUnreadableStreamIsDeleted(boolean isRecordLost) {
