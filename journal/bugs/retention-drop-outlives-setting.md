@@ -14,4 +14,5 @@ returns to its old value within one pass.
 **Cost.** The statement needs every node with a lease, as other ALTER TABLE statements do. On two nodes with a store latency
 of 60 ms, the median of 15 rose from 311 to 441 ms.
 
-**Test.** `NameChangeTest.changeOfRetentionWaitsForRunningDrop`. With the fixes' checks taken out together, it failed.
+**Test.** In 0.4.0 the drop names the version of its setting, and the log's leader ignores it under another one.
+`PartitionDropTest.retentionDropSparesRowsWrittenAfterItsSettingWasRemoved` fails without that check, and the simulation's statement seeds race both edits.

@@ -11,4 +11,4 @@ to its size, and sends the rest when that has succeeded. So the transport holds 
 
 **Cost.** After a change of leader, entries beyond a shard's first 4 MiB wait for one more commit.
 
-**Test.** `GroupLogTest.holdsAtMostOneCopyOfEachAppendInFlightDuringStoreOutage` checks the bytes in flight after every event.
+**Test.** `GroupLogTest.holdsAtMostOneCopyOfEachRecordInFlightDuringStoreOutage` checks the bytes in flight after every event.

@@ -12,5 +12,5 @@ reaches the new owner.
 
 **Cost:** None known.
 
-**Test:** `IsolatedNodeTest.releasesShardWhoseTruncationWaitsForWrite`, in simulation. It fails without the fix. The reproduction
-passes.
+**Test:** A truncation is now a log entry, for which no owner stops serving. `IsolatedNodeTest.appliesTruncationOnConnectedNodeAfterIsolatedOwnerHasReleased`
+covers that case in simulation.

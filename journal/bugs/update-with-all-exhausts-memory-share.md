@@ -13,5 +13,5 @@ Both statements now succeed, in 3.9 and 0.9 s.
 
 **Cost:** None. A comparison of rows, such as `(a, b) > ALL (subquery)`, is still quadratic: 2,000 rows against 1M took 14.8 s.
 
-**Test:** `PlanSizeTest.quantifiedComparisonOfDeleteKeepsOnlyExtremeValues`, which fails without the fix.
+**Test:** `PlanSizeTest.quantifiedComparisonOfUpdateKeepsOnlyExtremeValues`.
 `SelectTest.quantifiedComparisonOfUpdateEqualsThatOfQuery` compares the results for each operator, with NULL and NaN.

@@ -380,6 +380,19 @@ class QueryLifecycleTest {
                 .isLessThan(tableBytes / 5);
     }
 
+    /** The condition of an UPDATE or DELETE reaches the owners in the same way. */
+    @Test
+    void sendsLargeConditionOnceToEachNodeRegardlessOfShardCount() {
+        String text = "x".repeat(1 << 20);
+        PlanNode scan = new PlanNode.Scan(
+                GROUP.createTable(RandomPlans.SCHEMA, 48),
+                List.of(RandomPlans.ID),
+                compareColumn(RandomPlans.NAME, ScalarFunction.LESS, text));
+
+        assertThat(measureMessageBytes(scan))
+                .isBetween((long) text.length(), (long) GROUP.members.size() * text.length());
+    }
+
     private static long measureMessageBytes(PlanNode plan) {
         GROUP.messageBytes.set(0);
         GROUP.runPlan(plan);

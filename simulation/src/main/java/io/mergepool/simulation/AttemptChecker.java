@@ -14,7 +14,6 @@ import io.mergepool.protocol.ReportAttemptRequest;
 import io.mergepool.protocol.ReportAttemptResponse;
 import io.mergepool.simulation.InvariantViolation.Invariant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,11 +21,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Records what owners answer to executors, and checks those answers and the installs that follow. */
 final class AttemptChecker {
-    private record AcceptedResult(Set<String> inputNames, Set<String> outputNames) {}
+    private record AcceptedResult(Set<String> inputNames, List<FileMetadata> outputs) {}
 
     private final SimulatedCluster cluster;
     private final Simulator simulator;
@@ -129,16 +129,17 @@ final class AttemptChecker {
                     getNames(requireNonNull(latestGrantsByJobId.get(token.getJobId()))
                             .getSpecification()
                             .getInputsList()),
-                    getNames(request.getCheckpoint().getOutputsList())));
+                    request.getCheckpoint().getOutputsList()));
         }
     }
 
     /**
      * Checks that a swap exchanged exactly the inputs of accepted results for their outputs, and returns how many.
      *
-     * @param hasDrop whether the swap also has a partition drop, which may remove any file, outputs included
+     * @param isDropped tests whether the partition drops of the swap may remove a file, which may be an output
      */
-    int checkInstalls(List<FileMetadata> removedFiles, List<FileMetadata> addedFiles, boolean hasDrop) {
+    int checkInstalls(
+            List<FileMetadata> removedFiles, List<FileMetadata> addedFiles, Predicate<FileMetadata> isDropped) {
         Set<String> removedNames = getNames(removedFiles);
         Set<String> addedNames = getNames(addedFiles.stream()
                 .filter(file -> file.getKind() == FileKind.BASE)
@@ -147,18 +148,18 @@ final class AttemptChecker {
         for (AcceptedResult result : List.copyOf(uninstalledResults.reversed())) {
             if (!result.inputNames().isEmpty()
                     && removedNames.containsAll(result.inputNames())
-                    && (hasDrop
-                            ? !Collections.disjoint(addedNames, result.outputNames())
-                            : addedNames.containsAll(result.outputNames()))) {
+                    && result.outputs().stream()
+                            .allMatch(output -> addedNames.contains(output.getName()) || isDropped.test(output))) {
                 removedNames.removeAll(result.inputNames());
-                addedNames.removeAll(result.outputNames());
+                addedNames.removeAll(getNames(result.outputs()));
                 uninstalledResults.remove(result);
                 simulator.recordEvent("install", result.inputNames().toString());
                 installCount++;
             }
         }
+        removedFiles.stream().filter(isDropped).forEach(file -> removedNames.remove(file.getName()));
         simulator.checkInvariant(
-                (hasDrop || removedNames.isEmpty()) && addedNames.isEmpty(),
+                removedNames.isEmpty() && addedNames.isEmpty(),
                 Invariant.AT_MOST_ONE_INSTALL_PER_INPUT,
                 () -> "no accepted result removes %s and adds %s".formatted(removedNames, addedNames));
         return installCount;

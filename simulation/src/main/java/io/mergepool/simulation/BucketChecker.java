@@ -7,11 +7,13 @@ import com.google.common.collect.Sets;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.DeltaFile;
 import io.mergepool.format.key.PartitionRanges;
+import io.mergepool.format.parquet.BaseFiles;
 import io.mergepool.format.vector.Values;
 import io.mergepool.protocol.CatalogPart;
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.IndexCheckpoint;
+import io.mergepool.protocol.JobStatus;
 import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.protocol.LogCheckpoint;
 import io.mergepool.protocol.LogEntry;
@@ -42,10 +44,12 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Follows every change to the bucket and checks the invariants of manifests, installs and deletions. */
 final class BucketChecker implements SimulatedBucket.Listener {
@@ -80,7 +84,7 @@ final class BucketChecker implements SimulatedBucket.Listener {
     private final Map<Integer, NavigableMap<Long, SlotDrops>> dropsByStream = new TreeMap<>();
 
     private int installCount;
-    private boolean trustsBulkCommits;
+    private @Nullable BiConsumer<Manifest, Map<Long, TestTable.Row>> bulkCommitChecker;
 
     BucketChecker(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -99,8 +103,10 @@ final class BucketChecker implements SimulatedBucket.Listener {
     }
 
     /** Neither a release nor a table edit waits for an install that is being prepared. That may then fail to read its outputs, and is ignored. */
-    boolean isAbandonedOutput(String name) {
+    boolean isAbandonedOutput(String name, List<JobStatus> readerJobs) {
         return name.endsWith(".parquet")
+                && readerJobs.stream()
+                        .noneMatch(job -> name.contains("/" + job.getJob().getJobId() + "/"))
                 && !liveNames.contains(name)
                 && !retiredNames.contains(name)
                 && historiesByKey.values().stream()
@@ -120,9 +126,9 @@ final class BucketChecker implements SimulatedBucket.Listener {
                 .addAll(changes);
     }
 
-    /** Takes the rows after each bulk commit from its manifest, for a client that checks them by queries. */
-    void trustBulkCommits() {
-        trustsBulkCommits = true;
+    /** Leaves the check of the manifest and its rows after each bulk commit to {@code checker}. */
+    void setBulkCommitChecker(BiConsumer<Manifest, Map<Long, TestTable.Row>> checker) {
+        bulkCommitChecker = checker;
     }
 
     boolean isRevoked(String nodeId) {
@@ -196,8 +202,8 @@ final class BucketChecker implements SimulatedBucket.Listener {
                         == PartitionRanges.Overlap.ALL;
     }
 
-    /** Applies the drops in the slots that {@code manifest} covers first to the earlier flushes' rows. Returns whether there is one. */
-    private boolean applyFlushedDrops(ShardHistory history, Manifest manifest) {
+    /** Applies the drops in the slots that {@code manifest} covers first to the earlier flushes' rows. Returns their ranges. */
+    private List<PartitionRange> applyFlushedDrops(ShardHistory history, Manifest manifest) {
         ShardLogState previous = history.manifest.getLog();
         long endSlot = manifest.getLog().getNextSlot();
         List<PartitionRange> ranges = dropsByStream
@@ -208,7 +214,25 @@ final class BucketChecker implements SimulatedBucket.Listener {
                 .flatMap(drops -> drops.ranges().get(manifest.getShard()).stream())
                 .toList();
         ranges.forEach(range -> history.rows.keySet().removeIf(id -> containsId(range, id)));
-        return !ranges.isEmpty();
+        return ranges;
+    }
+
+    /** Returns whether {@code ranges} and the partition tombstones of {@code file} cover all its rows, and there is a range. */
+    private boolean hasOnlyDroppedRows(Manifest manifest, FileMetadata file, List<PartitionRange> ranges) {
+        if (ranges.isEmpty()) {
+            return false;
+        }
+        List<PartitionRange> allRanges = new ArrayList<>(ranges);
+        file.getDroppedPartitionsList().forEach(drop -> allRanges.add(drop.getPartitions()));
+        return bucket.readObject(file.getName())
+                .map(body -> file.getKind() == FileKind.DELTA
+                        ? DeltaFile.read(body).blocks()
+                        : List.of(BaseFiles.read(body, TableSchema.fromMessage(manifest.getSchema()))
+                                .rows()))
+                .filter(blocks -> blocks.stream()
+                        .flatMap(block -> TestTable.listChanges(block).stream())
+                        .allMatch(change -> allRanges.stream().anyMatch(range -> containsId(range, change.getKey()))))
+                .isPresent();
     }
 
     private void applyDeltaFile(ShardHistory history, FileMetadata file, byte[] body, long flushedSequence) {
@@ -231,7 +255,8 @@ final class BucketChecker implements SimulatedBucket.Listener {
         if (history.tenantName.isEmpty()) {
             history.tenantName = manifest.getTenantName();
         }
-        boolean hasDrop = applyFlushedDrops(history, manifest);
+        List<PartitionRange> droppedRanges = applyFlushedDrops(history, manifest);
+        boolean hasDrop = !droppedRanges.isEmpty();
         List<FileMetadata> removed = new ArrayList<>(history.manifest.getFilesList());
         removed.removeAll(manifest.getFilesList());
         List<FileMetadata> added = new ArrayList<>(manifest.getFilesList());
@@ -291,12 +316,14 @@ final class BucketChecker implements SimulatedBucket.Listener {
                 TestTable.applyChanges(history.rows, history.expectedBulkChanges);
                 history.expectedBulkChanges.clear();
                 simulator.recordEvent("bulk commit applied", "");
-                if (trustsBulkCommits) {
+                if (bulkCommitChecker != null) {
                     history.rows.clear();
                     history.rows.putAll(readFiles(manifest, FileMetadata.getDefaultInstance()));
+                    bulkCommitChecker.accept(manifest, new TreeMap<>(history.rows));
                 }
             }
-            installCount += cluster.attemptChecker.checkInstalls(removed, added, hasDrop);
+            installCount += cluster.attemptChecker.checkInstalls(
+                    removed, added, file -> hasOnlyDroppedRows(manifest, file, droppedRanges));
             checkFiles(history, FileMetadata.getDefaultInstance());
             if (manifest.hasVisibility()) {
                 checkFiles(history, manifest.getVisibility());

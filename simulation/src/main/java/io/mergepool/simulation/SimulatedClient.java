@@ -67,7 +67,9 @@ final class SimulatedClient implements Client {
         this.batchTable = cluster.table;
 
         this.writerIndex = writerIndex;
-        this.versionedFeed = new VersionedFeed(simulator, reference, writerIndex);
+        // Without a catalog the stream may change, and the new one does not recognize the repeat of an unanswered
+        // write.
+        this.versionedFeed = new VersionedFeed(simulator, reference, writerIndex, hasCatalog);
         this.isBulkLoader = simulator.drawBoolean(0.25);
         this.maxIdleMillis = isBulkLoader ? MAX_BULK_IDLE_MILLIS : maxIdleMillis;
         this.process = new SimulatedProcess(simulator, "client");

@@ -63,7 +63,8 @@ final class SimulatedNode {
                         !isProtected()
                                 || isPrefetched(name)
                                 || SimulatedCluster.isStagedFile(name)
-                                || cluster.bucketChecker.isAbandonedOutput(name),
+                                || cluster.bucketChecker.isAbandonedOutput(
+                                        name, getStatus().getJobsList()),
                         Invariant.NO_PINNED_FILE_DELETED,
                         () -> process.getName() + " read the deleted " + name));
         PoolJobQueue jobQueue = new PoolJobQueue(

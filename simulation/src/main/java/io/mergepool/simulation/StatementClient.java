@@ -85,7 +85,8 @@ final class StatementClient implements Client {
         this.statementProbability = simulator.drawElement(List.of(0.05, 0.2, 0.4));
         this.dropProbability = simulator.drawElement(List.of(0.0, 0.02, 0.06));
         this.bulkProbability = simulator.drawElement(List.of(0.0, 0.0, 0.3));
-        cluster.bucketChecker.trustBulkCommits();
+        cluster.bucketChecker.setBulkCommitChecker((manifest, rows) -> history.addStoredRows(
+                new Snapshot(manifest.getLog().getNextSlot(), Map.of(manifest.getShard(), rows))));
         log.setSlotHandler(history::handleCommittedSlot);
     }
 
@@ -122,10 +123,13 @@ final class StatementClient implements Client {
     private void startRequest() {
         if (simulator.drawBoolean(0.05) && !repeats.isEmpty()) {
             simulator.drawElement(repeats).run();
-        } else if (simulator.drawBoolean(0.2) || pendingRequestCount == MAX_PENDING_REQUEST_COUNT) {
+        } else if (simulator.drawBoolean(0.2) || pendingRequestCount >= MAX_PENDING_REQUEST_COUNT) {
             var _ = sendQuery(drawSubset(shards));
         } else if (simulator.drawBoolean(dropProbability)) {
             sendPartitionDrop(simulator.drawElement(shards));
+        } else if (cluster.table.schema().partitionColumnIndex().isPresent()
+                && simulator.drawBoolean(dropProbability)) {
+            sendRetentionChangeAndDrop(simulator.drawElement(shards));
         } else if (simulator.drawBoolean(0.02)) {
             sendAddedColumn(simulator.drawElement(shards));
         } else if (simulator.drawBoolean(statementProbability)
@@ -200,6 +204,29 @@ final class StatementClient implements Client {
                 history.addPartitionDrop(requestNumber, shard.getTableId(), day),
                 node -> node.editor.createPartitionDrop(shard, day, createRequestId(requestNumber)),
                 () -> simulator.recordEvent(day.isEmpty() ? "table truncated" : "partition dropped", ""));
+    }
+
+    /** A node drops a partition under the setting in its replica, while another request changes that setting. */
+    private void sendRetentionChangeAndDrop(ShardId shard) {
+        cluster.getNodes().stream()
+                .flatMap(node -> node.editor.findTable(shard).stream())
+                .findFirst()
+                .ifPresent(table -> {
+                    long dropNumber = ++requestCount;
+                    long day = simulator.random.nextLong(DAY_COUNT);
+                    sendRecord(
+                            dropNumber,
+                            history.addRetentionDrop(dropNumber, shard.getTableId(), table.getRetentionDays(), day),
+                            node -> node.editor.createRetentionDrop(shard, table, day, createRequestId(dropNumber)),
+                            () -> simulator.recordEvent("retention drop acknowledged", ""));
+                });
+        long changeNumber = ++requestCount;
+        int retentionDays = Math.toIntExact(changeNumber);
+        sendRecord(
+                changeNumber,
+                history.addRetentionChange(changeNumber, shard.getTableId(), retentionDays),
+                node -> node.editor.createRetentionChange(shard, retentionDays, createRequestId(changeNumber)),
+                () -> {});
     }
 
     private void sendAddedColumn(ShardId shard) {

@@ -66,6 +66,12 @@ final class StatementHistory {
     /** The latest change of each key. No tombstone expires. */
     private final class Model {
         final Map<ShardId, Map<Long, Change>> changesByShard = new HashMap<>();
+        final Map<Long, Integer> retentionDaysByTableId = new HashMap<>();
+
+        void dropPartitions(long tableId, OptionalLong day) {
+            changesByShard.forEach((shard, changes) ->
+                    changes.keySet().removeIf(id -> shard.getTableId() == tableId && TestTable.isInDay(id, day)));
+        }
 
         void applyChange(ShardId shard, Change change) {
             changesByShard
@@ -143,8 +149,32 @@ final class StatementHistory {
         return addOperation(new Operation(
                 "drop of day %s in table %d".formatted(day, tableId),
                 requestNumber,
-                model -> model.changesByShard.forEach((shard, changes) ->
-                        changes.keySet().removeIf(id -> shard.getTableId() == tableId && TestTable.isInDay(id, day)))));
+                model -> model.dropPartitions(tableId, day)));
+    }
+
+    /** @param retentionDays unique to this request */
+    CommitOutcome addRetentionChange(long requestNumber, long tableId, int retentionDays) {
+        return addOperation(new Operation(
+                "retention_days=%d in table %d".formatted(retentionDays, tableId),
+                requestNumber,
+                model -> model.retentionDaysByTableId.put(tableId, retentionDays)));
+    }
+
+    /** Adds a drop that takes effect only if its table still has the setting {@code retentionDays}. */
+    CommitOutcome addRetentionDrop(long requestNumber, long tableId, int retentionDays, long day) {
+        return addOperation(new Operation(
+                "drop of day %d in table %d for retention_days=%d".formatted(day, tableId, retentionDays),
+                requestNumber,
+                model -> {
+                    if (model.retentionDaysByTableId.getOrDefault(tableId, 0) == retentionDays) {
+                        model.dropPartitions(tableId, OptionalLong.of(day));
+                    }
+                }));
+    }
+
+    /** Adds the rows of a manifest, which are checked like those of a query that requires no write. */
+    void addStoredRows(Snapshot snapshot) {
+        queries.add(new Query(snapshot, 0));
     }
 
     /** Returns the handler of the rows of a query that begins now. */

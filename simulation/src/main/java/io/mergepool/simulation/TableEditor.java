@@ -8,6 +8,8 @@ import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.PartitionRange;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardId;
+import io.mergepool.protocol.TenantTable;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -48,6 +50,26 @@ record TableEditor(SimulatedCluster cluster, SimulatedNode node) {
                                 : new PartitionRanges(cluster.table.schema())
                                         .selectValue(Values.createScalar(day.getAsLong())));
         return createRequest(shard, edit, requestId);
+    }
+
+    CommitRequest.Builder createRetentionChange(ShardId shard, int retentionDays, RequestId requestId) {
+        CatalogEdit.Builder edit = CatalogEdit.newBuilder();
+        edit.getSetRetentionBuilder().setRetentionDays(retentionDays);
+        return createRequest(shard, edit, requestId);
+    }
+
+    /** Returns the drop of {@code day} that the retention setting of {@code table} has caused. */
+    CommitRequest.Builder createRetentionDrop(ShardId shard, TenantTable table, long day, RequestId requestId) {
+        CommitRequest.Builder request = createPartitionDrop(shard, OptionalLong.of(day), requestId);
+        request.getCatalogEditBuilder().getDropPartitionsBuilder().setRetentionVersion(table.getRetentionVersion());
+        return request;
+    }
+
+    /** Returns the table of {@code shard} in the node's replica of the catalog, which may be outdated. */
+    Optional<TenantTable> findTable(ShardId shard) {
+        return node.host.getCatalogs().getCatalog(cluster.homeStreams.applyAsInt(shard)).listTenants().stream()
+                .flatMap(tenant -> tenant.findTable(shard.getTableId()).stream())
+                .findFirst();
     }
 
     private CommitRequest.Builder createRequest(ShardId shard, CatalogEdit.Builder edit, RequestId requestId) {

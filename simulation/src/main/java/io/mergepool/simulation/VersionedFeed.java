@@ -26,12 +26,15 @@ final class VersionedFeed {
     private final Simulator simulator;
     private final ReferenceShard reference;
     private final int writerIndex;
+    private final boolean checksExpiry;
     /** The ids that have a row or may have a tombstone. */
     private final Set<Long> writtenIds = new HashSet<>();
 
     private long batchCount;
 
-    VersionedFeed(Simulator simulator, ReferenceShard reference, int writerIndex) {
+    /** @param checksExpiry false if a write may be applied twice, because its rows would then meet two states of a tombstone */
+    VersionedFeed(Simulator simulator, ReferenceShard reference, int writerIndex, boolean checksExpiry) {
+        this.checksExpiry = checksExpiry;
         this.simulator = simulator;
         this.reference = reference;
         this.writerIndex = writerIndex;
@@ -46,7 +49,8 @@ final class VersionedFeed {
                 (long) table.countAddedColumns() * TestTable.VALUES_PER_WIDTH + MAX_VERSION_LAG + ++batchCount;
         Map<Long, Change> latestChanges = new HashMap<>();
         reference.getValues(writerIndex).forEach((id, value) -> latestChanges.put(id, new Change(id, value, false)));
-        List<Change> sentChanges = new ArrayList<>(reference.expiryChecker.drawChanges(table, writerIndex));
+        List<Change> sentChanges =
+                new ArrayList<>(checksExpiry ? reference.expiryChecker.drawChanges(table, writerIndex) : List.of());
         List<Change> acceptedChanges = new ArrayList<>();
         for (Map.Entry<Long, Optional<TestTable.Row>> entry : changes) {
             Change latest = latestChanges.get(entry.getKey());

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.protocol.Checkpoint;
 import io.mergepool.protocol.ReportAttemptRequest.Outcome;
@@ -15,6 +16,7 @@ import io.mergepool.simulation.ScriptedCluster.Attempt;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
 import io.mergepool.storage.ShardSnapshot;
+import io.mergepool.testsupport.DetectsRemoval;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +48,7 @@ class CollectionFieldBugTest {
         assertThat(script.listStoredFiles()).isEqualTo(script.getLiveNames());
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.FENCES_ARE_NEVER_DELETED)
     void neverAcknowledgesOnOwnerThatWakesAfterItsLogWasCollected() {
         script.upsertRows(1, 1);
         SimulatedNode deposed = script.owner;
@@ -123,6 +125,32 @@ class CollectionFieldBugTest {
         assertThat(script.listStoredFiles()).doesNotContainAnyElementsOf(pinnedNames);
     }
 
+    /** The executor of the first epoch's attempt may still read the inputs that the next epoch has merged. */
+    private void assertInputsOutlastAttemptOfPreviousEpoch(Runnable claim) {
+        script.upsertRows(1, 1);
+        Attempt previous = script.beginDeltaMerge();
+        simulator.waitForResult(script.owner.host.releaseShard(SHARD));
+        claim.run();
+        script.beginQueuedJob().installResult();
+        simulator.advanceTime(Duration.ofSeconds(2));
+        assertThat(script.listStoredFiles()).containsAll(previous.getInputNames());
+
+        simulator.advanceTime(COLLECTION_DURATION);
+        assertThat(script.listStoredFiles()).doesNotContainAnyElementsOf(previous.getInputNames());
+    }
+
+    @DetectsRemoval(SafetyRule.NEW_OWNER_WAITS_FOR_INHERITED_ATTEMPTS)
+    void keepsInputsOfPreviousOwnersAttempt() {
+        assertInputsOutlastAttemptOfPreviousEpoch(() -> script.acquireOnNewNode("second"));
+    }
+
+    @DetectsRemoval(SafetyRule.REOPENED_SHARD_KEEPS_ATTEMPT_PINS)
+    void keepsInputsOfAttemptAcrossReopening() {
+        // Ends the wait for the attempts of earlier owners.
+        simulator.advanceTime(COLLECTION_DURATION);
+        assertInputsOutlastAttemptOfPreviousEpoch(() -> simulator.waitForResult(script.owner.acquireShard(SHARD)));
+    }
+
     @Test
     void keepsInputsOfQueuedJobRegardlessOfAge() {
         script.upsertRows(1, 1);
@@ -135,7 +163,7 @@ class CollectionFieldBugTest {
         assertThat(attempt.getInputNames()).isEqualTo(inputNames);
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.SWEEP_SKIPS_LIVE_ATTEMPTS)
     void keepsUploadedOutputsOfRunningAttempt() {
         script.upsertRows(1, 1);
         Attempt attempt = script.beginDeltaMerge().uploadOutputs();

@@ -3,8 +3,12 @@ package io.mergepool.simulation;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergepool.common.SafetyRule;
+import io.mergepool.storage.ShardSnapshot;
+import io.mergepool.testsupport.DetectsRemoval;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -91,6 +95,25 @@ class FailoverTest {
         System.gc();
 
         assertThat(table.get()).isNull();
+    }
+
+    @DetectsRemoval(SafetyRule.PREFETCH_REQUIRES_SAME_COLUMNS)
+    void opensShardAgainIfColumnWasAddedAfterPrefetch() {
+        script.createTable();
+        script.upsertRows(1, 1, 2, 3);
+        script.compactFully();
+        prefetchShard();
+        TestTable extendedTable = script.cluster.table.addColumn();
+        TableEditor editor = script.owner.editor;
+        simulator.waitForResult(editor.commitRequest(
+                SHARD, editor.createColumnAddition(SHARD, extendedTable, script.owner.writer.createRequestId())));
+        simulator.waitForResult(script.owner.host.awaitAcknowledgedWrites(List.of(SHARD)));
+        simulator.waitForResult(script.owner.host.releaseShard(SHARD));
+
+        assertSuccessorServesAllRows();
+        try (ShardSnapshot snapshot = successor.host.acquireSnapshot(SHARD)) {
+            assertThat(snapshot.schema).isEqualTo(extendedTable.schema());
+        }
     }
 
     @Test

@@ -55,6 +55,38 @@ class GroupLogTest {
                 .handle((_, error) -> error == null));
     }
 
+    @Test
+    void holdsAtMostOneCopyOfEachRecordInFlightDuringStoreOutage() {
+        ScriptedCluster large = new ScriptedCluster();
+        SimulatedNode sender = large.startNode("sender");
+        large.simulator.waitForResult(
+                sender.writer.commitRows(Map.of(SHARD, BatchCodec.encode(large.createUpserts(1, 1))), null));
+        large.cluster.network.blockLink("first", SimulatedNetwork.STORE_NAME);
+        large.cluster.network.blockLink("sender", SimulatedNetwork.STORE_NAME);
+        large.simulator.advanceTime(Duration.ofSeconds(4));
+        // The leader refuses each record, and its responses are late.
+        large.cluster.network.setLatency(Duration.ofMillis(400));
+        Map<ShardId, byte[]> rows = Map.of(
+                SHARD,
+                BatchCodec.encode(
+                        large.createUpserts(1, LongStream.range(0, 2000).toArray())));
+        long recordBytes = sender.writer.createRequest(rows, null).getSerializedSize();
+        List<CompletableFuture<?>> writes = new ArrayList<>();
+        for (int index = 0; index < 20; index++) {
+            writes.add(sender.writer.commitRows(rows, null));
+            large.simulator.advanceTime(Duration.ofMillis(50));
+        }
+
+        assertThat(sender.inFlightLogBytes).isGreaterThan(recordBytes);
+        assertThat(large.simulator.runUntil(
+                        () -> sender.inFlightLogBytes > (writes.size() + 1) * recordBytes, Duration.ofSeconds(20)))
+                .isFalse();
+
+        large.cluster.network.setLatency(Duration.ZERO);
+        large.cluster.network.unblockAllLinks();
+        writes.forEach(large.simulator::waitForResult);
+    }
+
     /** Repeats the append until the leader accepts it, and returns how long that took. */
     private Duration appendRows(SimulatedNode node, long value, long... ids) {
         long startNanos = simulator.loop.getNanoTime();
@@ -115,7 +147,7 @@ class GroupLogTest {
         assertThat(second.host.getStatus().getBacklogRowCount()).isEqualTo(3);
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.NEW_LEADER_WAITS_FOR_PREVIOUS_LEASE)
     void deposedLeaderConfirmsNoRead() {
         moveShard("third");
         followStream(second, 1);

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.protocol.ShardId;
 import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -21,6 +23,25 @@ class IsolatedNodeTest {
         script.createShard(ShardId.newBuilder().setTableId(1).setShardIndex(1).build(), "tenant");
         simulator.waitForResult(leader.host.releaseShard(SHARD));
         script.acquireOnNewNode("second");
+    }
+
+    @Test
+    void appliesTruncationOnConnectedNodeAfterIsolatedOwnerHasReleased() {
+        script.createTable();
+        script.upsertRows(2, 2);
+        isolateOwner();
+
+        simulator.waitForResult(leader.editor.commitRequest(
+                SHARD,
+                leader.editor.createPartitionDrop(SHARD, OptionalLong.empty(), leader.writer.createRequestId())));
+        CompletableFuture<Void> staleRead = script.owner.host.awaitAcknowledgedWrites(List.of(SHARD));
+        // Placement releases the serving shards of an isolated node.
+        simulator.waitForResult(script.owner.host.releaseShard(SHARD));
+        simulator.waitForResult(leader.acquireShard(SHARD));
+
+        assertThat(staleRead).isCompletedExceptionally();
+        script.owner = leader;
+        assertThat(script.queryRows()).isEmpty();
     }
 
     @Test

@@ -120,7 +120,7 @@ class LogDamageTest {
         assertFailsUntilRestored(key, () -> deleteSlot(key));
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.STREAM_RECORD_PROVES_GAP_COMMITTED)
     void reportsMissingLastSlotOfIdleStream() {
         String key = crashWithUnflushedRows(Duration.ofMillis(700)).getLast();
 

@@ -3,8 +3,11 @@ package io.mergepool.simulation;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.RequestId;
+import io.mergepool.protocol.TenantTable;
 import io.mergepool.storage.ShardSnapshot;
+import io.mergepool.testsupport.DetectsRemoval;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +40,35 @@ class PartitionDropTest {
 
         assertThat(attempt.reportResult().getIsAccepted()).isFalse();
         script.verifyRows();
+    }
+
+    private TenantTable setRetention(int retentionDays) {
+        SimulatedNode node = script.owner;
+        script.simulator.waitForResult(node.editor.commitRequest(
+                SHARD, node.editor.createRetentionChange(SHARD, retentionDays, node.writer.createRequestId())));
+        script.simulator.waitForResult(node.host.getCatalogs().readCatalog(0));
+        return node.editor.findTable(SHARD).orElseThrow();
+    }
+
+    private void dropExpiredDay(TenantTable table) {
+        SimulatedNode node = script.owner;
+        script.simulator.waitForResult(node.editor.commitRequest(
+                SHARD, node.editor.createRetentionDrop(SHARD, table, 0, node.writer.createRequestId())));
+        script.simulator.waitForResult(node.host.awaitAcknowledgedWrites(List.of(SHARD)));
+    }
+
+    @DetectsRemoval(SafetyRule.RETENTION_DROP_CHECKS_ITS_SETTING)
+    void retentionDropSparesRowsWrittenAfterItsSettingWasRemoved() {
+        script.createTable();
+        TenantTable outdatedTable = setRetention(1);
+        setRetention(0);
+        script.upsertRows(1, 1, 17);
+
+        dropExpiredDay(outdatedTable);
+        assertThat(script.queryRows()).containsOnlyKeys(1L, 17L);
+
+        dropExpiredDay(setRetention(1));
+        assertThat(script.queryRows()).containsOnlyKeys(17L);
     }
 
     @Test

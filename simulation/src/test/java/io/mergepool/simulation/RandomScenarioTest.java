@@ -42,6 +42,7 @@ class RandomScenarioTest {
                         "statement as of snapshot",
                         "partition dropped",
                         "table truncated",
+                        "retention drop acknowledged",
                         "column added",
                         "bulk commit applied",
                         "blind bulk commit sent",

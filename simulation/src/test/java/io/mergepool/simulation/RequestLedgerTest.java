@@ -46,6 +46,17 @@ class RequestLedgerTest {
         assertThat(findLastBatchNumber("producer-0")).isEqualTo(7);
     }
 
+    @DetectsRemoval(SafetyRule.SWEEP_SKIPS_LEDGER_RUNS)
+    void findsProducerInRunAfterSweeps() {
+        IntStream.range(0, 3)
+                .forEach(round -> recordRequests(index -> createRequestId("producer-" + (round * 1000 + index), 7)));
+
+        simulator.advanceTime(ScriptedCluster.COLLECTION_DURATION);
+        script.restartOwner();
+
+        assertThat(findLastBatchNumber("producer-0")).isEqualTo(7);
+    }
+
     @Test
     void recordsNoBlindWrite() {
         script.writeRows(script.createUpserts(1, 1), createRequestId("producer", 1));

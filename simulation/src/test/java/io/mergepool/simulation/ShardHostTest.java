@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.CommitOutcome;
@@ -19,6 +20,7 @@ import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
+import io.mergepool.testsupport.DetectsRemoval;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -64,7 +66,7 @@ class ShardHostTest {
         assertThat(script.queryRows()).isEmpty();
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.SLOTS_COMMIT_IN_ORDER)
     void acknowledgesNeitherDuplicateNorLaterSlotBeforeEarlierSlot() {
         List<String> slotKeys = new ArrayList<>();
         bucket.setFaultScript(request -> request.key().contains("/slots/")

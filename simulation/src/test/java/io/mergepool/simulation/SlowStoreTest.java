@@ -1,13 +1,19 @@
 package io.mergepool.simulation;
 
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
+import static io.mergepool.simulation.SimulatedProcess.MAX_CLOCK_DRIFT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.common.SafetyRule;
+import io.mergepool.protocol.LeaseRecord;
+import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.ShardHostConfiguration;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
+import io.mergepool.store.StoredMessages;
 import io.mergepool.testsupport.DetectsRemoval;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +69,40 @@ class SlowStoreTest {
 
         script.owner = node;
         assertServesReadsAndWrites();
+    }
+
+    @DetectsRemoval(SafetyRule.LEASE_MARGIN_GROWS_WITH_TIMEOUT)
+    void storesExtendedTimeoutThatCoversClockDrift() {
+        SimulatedNode node = script.owner;
+        bucket.setResponseDelay("second", Duration.ofMillis(3500));
+        simulator.advanceTime(Duration.ofSeconds(30));
+        String key = BucketLayout.getLeasePrefix(SimulatedCluster.GROUP_NAME) + node.host.getNodeId();
+        List<Long> renewalNanos = new ArrayList<>();
+        bucket.setFaultScript(request -> {
+            if (request.operation() != Operation.PUT || !request.key().equals(key)) {
+                return Fault.NONE;
+            }
+            renewalNanos.add(node.process.getNanoTime());
+            return renewalNanos.size() == 1 ? Fault.NONE : Fault.HOLD;
+        });
+
+        while (node.host.isLeaseValid()) {
+            simulator.advanceTime(Duration.ofMillis(1));
+        }
+
+        long trustedMillis = Duration.ofNanos(node.process.getNanoTime() - renewalNanos.getFirst())
+                .toMillis();
+        long storedMillis = StoredMessages.decodeMessage(
+                        key, bucket.readObject(key).orElseThrow(), LeaseRecord.parser())
+                .getTimeoutMillis();
+        assertThat(trustedMillis)
+                .isGreaterThan(
+                        2 * ShardHostConfiguration.DEFAULT_LEASE.timeout().toMillis());
+        // The holder has the slowest clock, and the observer the fastest.
+        assertThat(trustedMillis / (1 - MAX_CLOCK_DRIFT))
+                .isLessThanOrEqualTo((storedMillis
+                                + ShardHostConfiguration.DEFAULT_LEASE.margin().toMillis())
+                        / (1 + MAX_CLOCK_DRIFT));
     }
 
     @DetectsRemoval(SafetyRule.OVERDUE_LEASE_RESTARTS_SILENCE_TIMEOUT)

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.CatalogChange;
 import io.mergepool.protocol.CatalogEdit;
 import io.mergepool.protocol.TenantCatalog;
@@ -213,7 +214,9 @@ public final class CatalogEditor {
     }
 
     private Optional<CatalogChange.Builder> dropPartitions(TenantTable.Builder table, CatalogEdit.DropPartitions drop) {
-        return drop.hasRetentionVersion() && drop.getRetentionVersion() != table.getRetentionVersion()
+        return drop.hasRetentionVersion()
+                        && drop.getRetentionVersion() != table.getRetentionVersion()
+                        && SafetyRule.RETENTION_DROP_CHECKS_ITS_SETTING.isEnforced()
                 ? Optional.empty()
                 : putTableWithoutColumns(table.setGeneration(version));
     }

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements within the limits whose plans could be far larger than their text. */
 class PlanSizeTest {
@@ -93,6 +94,16 @@ class PlanSizeTest {
 
         assertThat(PlanFormatter.formatPlan(plan).stream().anyMatch(line -> line.contains("row_number")))
                 .isEqualTo(removesDuplicates);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"> ALL", "<= ALL", "< ANY", ">= ANY"})
+    void quantifiedComparisonOfUpdateKeepsOnlyExtremeValues(String comparison) {
+        PlanNode plan = ((StatementPlan.QueryMutation)
+                        planStatement("UPDATE wide SET c1 = 0 WHERE c1 %s (SELECT x FROM links)".formatted(comparison)))
+                .rowPlan();
+
+        assertThat(PlanFormatter.formatPlan(plan)).anyMatch(line -> line.contains("max(") || line.contains("min("));
     }
 
     private static PlanNode planQuery(String sql) {
