@@ -18,7 +18,11 @@ this. The options below were compared by reasoning; only the chosen ones were bu
 
 Adding them to an open table would hide millions of rows without a new sequence, which the change log and the cached block summaries
 cannot express. Opening a shard already resolves the visibility of any set of files, page by page, so the owner reopens it. That
-fences the shard's running merges, and makes its reads wait for a flush and a claim.
+fences the shard's running attempts, and makes its reads wait for a flush and a claim.
+
+Loads every few seconds could then keep a long merge from ever finishing. The next epoch on the same node therefore queues each merge of
+base files again, with its specification and checkpoint, if its inputs and the schema are unchanged. A commit costs such a merge at most
+the output file that it was writing. Keeping the attempt itself would need renewals from a node that holds no claim.
 
 ## What a new leader knows
 

@@ -11,5 +11,5 @@ The simulation now suspends a leader until the sweep and delays its other respon
 The two removals were then found at seeds 104 and 205. Before the new clients, the first failed 4 of 400 seeds and the second none;
 with them the second failed 2 of 300.
 
-The latest detections are now "The sweep skips live attempts" (3,208), "A shorter timeout" (1,944) and "A new leader waits out the
+These rules now have [scripted tests](safety-rule-switches.md). Before that, the latest detections were "The sweep skips live attempts" (3,208), "A shorter timeout" (1,944) and "A new leader waits out the
 previous lease" (1,468).

@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.DeltaFile;
+import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.key.PartitionRanges;
 import io.mergepool.format.parquet.BaseFiles;
 import io.mergepool.format.vector.Values;
@@ -48,6 +49,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -230,9 +232,21 @@ final class BucketChecker implements SimulatedBucket.Listener {
                         : List.of(BaseFiles.read(body, TableSchema.fromMessage(manifest.getSchema()))
                                 .rows()))
                 .filter(blocks -> blocks.stream()
-                        .flatMap(block -> TestTable.listChanges(block).stream())
-                        .allMatch(change -> allRanges.stream().anyMatch(range -> containsId(range, change.getKey()))))
+                        .allMatch(block -> IntStream.range(0, block.rowCount())
+                                .allMatch(rowIndex ->
+                                        allRanges.stream().anyMatch(range -> containsRow(range, block, rowIndex)))))
                 .isPresent();
+    }
+
+    /** A tombstone in a base file has only its key, which the id may not be part of. */
+    private boolean containsRow(PartitionRange range, RowBatch rows, int rowIndex) {
+        TableSchema schema = cluster.table.schema();
+        return range.equals(PartitionRange.getDefaultInstance())
+                || new PartitionRanges(schema)
+                        .containsRow(
+                                range,
+                                rows.columns().get(schema.partitionColumnIndex().orElseThrow()),
+                                rowIndex);
     }
 
     private void applyDeltaFile(ShardHistory history, FileMetadata file, byte[] body, long flushedSequence) {

@@ -10,6 +10,7 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.protocol.CommitOutcome;
+import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.shard.write.TakeoverReserve;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -93,6 +95,29 @@ class AtomicAdmissionTest {
         assertFails(commitRows(10, 100), ErrorCode.RETRY_LATER);
 
         assertRowCounts(1, 900);
+    }
+
+    /** The simulator fails if the local owner and the leader exchange the demand and its grant without any delay. */
+    @Test
+    void repeatsNoDemandOfRecordWhoseRefusalWaitsForStore() {
+        long position = simulator.waitForResult(first.host.readCommitPosition(0));
+        Function<Integer, CommitRequest> createStatement = rowCount -> {
+            CommitRequest.Builder request =
+                    first.writer.createRequest(Map.of(SHARD, createRows(rowCount)), null).toBuilder();
+            request.getReadSetBuilder()
+                    .setPosition(position)
+                    .setStatementId(rowCount)
+                    .addTables(SimulatedStatement.createRead(SHARD));
+            return request.build();
+        };
+
+        // The first exceeds the shard's credit, and the second overtakes it.
+        CompletableFuture<CommitOutcome> large = first.host.commitRecord(0, createStatement.apply(900), _ -> {});
+        CompletableFuture<CommitOutcome> small = first.host.commitRecord(0, createStatement.apply(1), _ -> {});
+
+        simulator.waitForResult(small);
+        assertThatThrownBy(() -> simulator.waitForResult(large)).matches(SimulatedStatement::isConflict);
+        assertRowCounts(1, 0);
     }
 
     @Test

@@ -15,6 +15,7 @@ import io.mergepool.format.key.PartitionRanges;
 import io.mergepool.format.vector.Values;
 import io.mergepool.protocol.CatalogEdit;
 import io.mergepool.protocol.CatalogTenant;
+import io.mergepool.protocol.Checkpoint;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.JobStatus;
@@ -37,6 +38,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -438,6 +440,55 @@ class BulkCommitTest {
 
         expectUpserts(2, 1, 2);
         bulk.logCommitRecord(record);
+
+        verifyRows();
+    }
+
+    /** Returns a merge of two runs of three partitions, which has stored the checkpoint after its first output. */
+    private ScriptedCluster.Attempt beginMergeWithCheckpoint() {
+        script.upsertRows(1, 1, 20, 40);
+        ScriptedCluster.Attempt firstRun = script.beginDeltaMerge();
+        script.upsertRows(2, 1, 2, 20, 21, 40, 41);
+        ScriptedCluster.Attempt secondRun = script.beginDeltaMerge();
+        firstRun.installResult();
+        secondRun.installResult();
+        script.requestCompaction(true);
+        ScriptedCluster.Attempt merge = script.beginQueuedJob().uploadOutputs();
+        assertThat(merge.steps).hasSizeGreaterThan(1);
+        merge.renewLease(1, merge.steps.getFirst().checkpoint());
+        return merge;
+    }
+
+    @Test
+    void resumesRunningMergeFromItsCheckpointAfterEachCommit() {
+        ScriptedCluster.Attempt interrupted = beginMergeWithCheckpoint();
+        Checkpoint checkpoint = interrupted.steps.getFirst().checkpoint();
+
+        for (long value = 3; value < 5; value++) {
+            Bulk bulk = new Bulk(script.owner).stageUpserts(value, 1, 21);
+            expectUpserts(value, 1, 21);
+            bulk.logCommitRecord(bulk.sortRows());
+            assertThat(readRows()).isEqualTo(script.expectedRows);
+        }
+        simulator.advanceTime(ScriptedCluster.COLLECTION_DURATION);
+        ScriptedCluster.Attempt resumed = script.beginQueuedJob();
+        resumed.installResult();
+
+        assertThat(resumed.grant.getCheckpoint()).isEqualTo(checkpoint);
+        assertThat(script.getLiveNames()).contains(checkpoint.getOutputs(0).getName());
+        verifyRows();
+    }
+
+    @DetectsRemoval(SafetyRule.RESUMED_JOB_HAS_UNCHANGED_INPUTS)
+    void resumesNoMergeWhosePartitionWasDroppedWhileShardWasReleased() {
+        script.createTable();
+        beginMergeWithCheckpoint();
+        simulator.waitForResult(script.owner.host.releaseShard(SHARD));
+        simulator.waitForResult(script.commitPartitionDrop(OptionalLong.of(0), script.owner.writer.createRequestId()));
+        script.expectedRows.keySet().removeAll(List.of(1L, 2L));
+
+        simulator.waitForResult(script.owner.acquireShard(SHARD));
+        script.compactFully();
 
         verifyRows();
     }

@@ -14,6 +14,8 @@ import io.mergepool.protocol.Checkpoint;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.JobDescriptor;
 import io.mergepool.protocol.JobStatus;
+import io.mergepool.protocol.Manifest;
+import io.mergepool.protocol.MergeSpecification;
 import io.mergepool.protocol.RenewAttemptRequest;
 import io.mergepool.protocol.RenewAttemptResponse;
 import io.mergepool.protocol.ReportAttemptRequest;
@@ -141,7 +143,10 @@ public final class ShardJobs {
     }
 
     void addJob(MergePolicy.Plan plan) {
-        MergeJob job = new MergeJob(context.createUniqueName(), plan, context.loop.getNanoTime());
+        addJob(new MergeJob(context.createUniqueName(), plan, context.loop.getNanoTime()));
+    }
+
+    private void addJob(MergeJob job) {
         jobs.put(job.id, job);
         directory.addJob(job.id, this);
         queueJob(job);
@@ -444,8 +449,39 @@ public final class ShardJobs {
         return jobs.containsKey(job.id);
     }
 
+    /**
+     * Queues the merges that an earlier epoch on this node has interrupted, each from its checkpoint. Call it in the task in which
+     * the shard starts to serve, because no sweep keeps their outputs before.
+     */
+    public void resumeJobs(List<MergeJob> interruptedJobs) {
+        Manifest manifest = shard.getManifest();
+        for (MergeJob interrupted : interruptedJobs) {
+            MergeSpecification specification = requireNonNull(interrupted.specification);
+            if ((!shard.getApplier().hasUnflushedEdits()
+                            && specification.getSchema().equals(manifest.getSchema())
+                            && Set.copyOf(manifest.getFilesList()).containsAll(interrupted.inputs))
+                    || SafetyRule.RESUMED_JOB_HAS_UNCHANGED_INPUTS.isRemoved()) {
+                MergeJob job = new MergeJob(
+                        context.createUniqueName(),
+                        new MergePolicy.Plan(interrupted.trigger, interrupted.inputs, interrupted.isDeferrable),
+                        interrupted.creationNanos);
+                job.specification = specification;
+                job.checkpoint = interrupted.checkpoint;
+                addJob(job);
+            }
+        }
+    }
+
     /** Fences every job. An install whose manifest edit is already queued still completes. */
     public void removeAllJobs() {
+        // A flush may replace the inputs of a delta merge, which is short anyway.
+        shard.getCollector()
+                .addInterruptedJobs(jobs.values().stream()
+                        .filter(job -> !job.isBulkSort()
+                                && !job.isDeltaMerge()
+                                && !isSuspended(job)
+                                && job.checkpoint.getInputRowCount() > 0)
+                        .toList());
         List.copyOf(jobs.values()).forEach(this::removeJob);
         directory.stagger.setRanges(shard.getTenantName(), shard.getId(), List.of());
     }

@@ -5,6 +5,7 @@ import io.mergepool.protocol.Manifest;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.compaction.KeyRanges;
+import io.mergepool.shard.compaction.MergeJob;
 import io.mergepool.shard.ownership.GroupLeases;
 import io.mergepool.shard.ownership.OwnedShard;
 import io.mergepool.store.ObjectStore.ObjectSummary;
@@ -35,6 +36,7 @@ public final class ShardCollector {
     /** What the attempts of this collector's ended epochs pin. */
     private final List<Predicate<String>> releasedAttemptPins = new ArrayList<>();
 
+    private final List<MergeJob> interruptedJobs = new ArrayList<>();
     private final Set<String> candidates = new LinkedHashSet<>();
     private long lastSweepNanos;
     private boolean isSweepRequested;
@@ -58,6 +60,17 @@ public final class ShardCollector {
             releasedAttemptPins.removeFirst();
             requestSweep();
         });
+    }
+
+    /** The outputs of {@code jobs} remain until the next epoch that serves with this collector takes them. */
+    public void addInterruptedJobs(List<MergeJob> jobs) {
+        interruptedJobs.addAll(jobs);
+    }
+
+    public List<MergeJob> takeInterruptedJobs() {
+        List<MergeJob> jobs = List.copyOf(interruptedJobs);
+        interruptedJobs.clear();
+        return jobs;
     }
 
     public void addCandidates(Collection<String> names) {

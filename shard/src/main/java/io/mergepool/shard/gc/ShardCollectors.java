@@ -10,8 +10,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Passes a shard's collector on when this node opens the shard again with no other claim in between, as TRUNCATE and
- * ALTER TABLE do. A new collector waits for pins that it cannot know, so frequent statements would stop all deletion.
+ * Passes a shard's collector on when this node opens the shard again with no other claim in between, as a bulk
+ * commit does. A new collector waits for pins that it cannot know, so frequent bulk commits would stop all deletion.
  */
 public final class ShardCollectors {
     private record ReleasedCollector(long epoch, ShardCollector collector) {}

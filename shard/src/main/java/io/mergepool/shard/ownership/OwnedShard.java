@@ -338,6 +338,7 @@ public final class OwnedShard {
                 .thenRun(() -> {
                     checkNotStopped();
                     hasReplayedLog = true;
+                    jobs.resumeJobs(collector.takeInterruptedJobs());
                     handleManifestChange();
                 });
     }

@@ -179,7 +179,6 @@ final class CommitAdmission {
             return true;
         }
         term.host.metrics.duplicateWrites.increment();
-        commit.blockedBatches.clear();
         waitingCommits.removeCommit(commit);
         Runnable answer = () -> answerCommit(commit, LogResponse.newBuilder().setOutcome(outcome));
         if (SafetyRule.REPEAT_AT_LEADER_WAITS_FOR_ORIGINAL.isEnforced()) {
@@ -196,7 +195,6 @@ final class CommitAdmission {
             commit.catalogChange = catalog.checkRequest(commit.request.getCommit());
             return true;
         } catch (MergepoolException error) {
-            commit.blockedBatches.clear();
             waitingCommits.removeCommit(commit);
             if (error.getCode() == ErrorCode.CORRUPT_DATA) {
                 term.confirmDamage(() -> refuseCommit(commit, error));

@@ -38,6 +38,8 @@ final class WaitingCommits {
     }
 
     void removeCommit(PendingCommit commit) {
+        // Its answer may wait for the store. Owners would meanwhile answer its demands again and again.
+        commit.blockedBatches.clear();
         if (!commitsByDemandId.isEmpty() && commitsByDemandId.remove(commit.demandId) != null) {
             addBytes(commit, -computeSizeBytes(commit));
         }
