@@ -14,7 +14,7 @@ commit log rewrites many of those files. Each scripted removal also needed a Mav
 `@DetectsRemoval` runs its test again without the rule, so ordinary test runs check the scripted rules. The 37 of them took 140 s
 with the build, on 4 cores that also ran seeds. Detecting seeds are not recorded, because any change of timing moves them.
 
-**Rules that seeds detect late.** With the commit log, seeds 0 to 149 detected 68 of the 82 removals that had no scripted test. The other
+**Rules that seeds detect late.** With the commit log, seeds 0 to 149 detected 67 of the 81 removals that had no scripted test. The other
 14 need a rare interleaving: before the commit log, `SWEEP_SKIPS_LIVE_ATTEMPTS` took 3,208 seeds, `PREFETCH_REQUIRES_SAME_COLUMNS` 2,134
 and `SLOT_BEFORE_FENCE_IS_READ` 1,782. At about half a second for each seed, and with any change of timing moving them, such checks were
 hardly ever run. Each of the 14 now has a scripted test. Five tests existed and only needed the annotation.

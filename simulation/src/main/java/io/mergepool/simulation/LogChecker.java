@@ -3,6 +3,7 @@ package io.mergepool.simulation;
 import io.mergepool.protocol.LogSection;
 import io.mergepool.protocol.LogSegment;
 import io.mergepool.protocol.LogSlot;
+import io.mergepool.protocol.LogVolume;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StreamRecord;
 import io.mergepool.shard.BucketLayout;
@@ -94,8 +95,9 @@ final class LogChecker implements SimulatedBucket.Listener {
                     Invariant.NO_APPEND_WITHOUT_CREDIT,
                     () -> getSlotKey(nextSlot));
         }
+        // The stored room is rounded down, so its row count is also 0 while the credit is one or two rows.
         slot.getCreditsList().stream()
-                .filter(credit -> credit.getRoom().getRowCount() == 0)
+                .filter(credit -> credit.getRoom().equals(LogVolume.getDefaultInstance()))
                 .forEach(credit -> shardsWithCredit.remove(credit.getShard()));
     }
 }

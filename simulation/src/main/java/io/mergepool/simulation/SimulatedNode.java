@@ -63,6 +63,7 @@ final class SimulatedNode {
                         !isProtected()
                                 || isPrefetched(name)
                                 || SimulatedCluster.isStagedFile(name)
+                                || (cluster.attemptChecker.isOutputOfAbandonedInstall(name))
                                 || cluster.bucketChecker.isAbandonedOutput(
                                         name, getStatus().getJobsList()),
                         Invariant.NO_PINNED_FILE_DELETED,

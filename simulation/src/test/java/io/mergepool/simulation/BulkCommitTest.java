@@ -612,6 +612,25 @@ class BulkCommitTest {
         assertThat(readRows()).isEqualTo(script.expectedRows);
     }
 
+    @DetectsRemoval(SafetyRule.BULK_COMMIT_PINS_LIVE_FILES)
+    void readsLaterRowsWhileMergeReplacesTheirFile() {
+        useVersionColumn();
+        simulator.advanceTime(ScriptedCluster.COLLECTION_DURATION);
+        Bulk bulk = new Bulk(script.owner).stageUpserts(6, 1, 2);
+        CommitRequest record = bulk.sortRows();
+        commitFeed(script.createUpserts(5, 1));
+        ScriptedCluster.Attempt merge = script.beginDeltaMerge();
+
+        expectUpserts(6, 1, 2);
+        script.owner.backgroundDelay = () -> Duration.ofSeconds(20);
+        bulk.logCommitRecord(record);
+        simulator.advanceTime(Duration.ofSeconds(1));
+        script.owner.backgroundDelay = () -> Duration.ZERO;
+        merge.installResult();
+
+        assertThat(readRows()).isEqualTo(script.expectedRows);
+    }
+
     @Test
     void beginsInsertIntoTableWithVersionColumnAfterFeedHasDeletedKeys() {
         useVersionColumn();

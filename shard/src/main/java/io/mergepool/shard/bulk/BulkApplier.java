@@ -4,10 +4,12 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.BulkStep;
+import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
+import io.mergepool.shard.compaction.KeyRanges;
 import io.mergepool.shard.ownership.OwnedShard;
 import io.mergepool.shard.ownership.StoredManifest;
 import io.mergepool.shard.wal.LogPosition;
@@ -108,8 +110,11 @@ public final class BulkApplier implements ShardLog.Subscriber {
                             .formatted(BucketLayout.getManifestKey(shard.getId()), beginSlot)));
             return;
         }
+        CompletableFuture<List<FileMetadata>> repeatedFiles =
+                HiddenVersionWriter.writeFiles(context, manifest, () -> !isStopped);
+        shard.getCollector().pinFiles(KeyRanges.getNames(manifest.getFilesList()), repeatedFiles);
         context.handleResult(
-                HiddenVersionWriter.writeFiles(context, manifest, () -> !isStopped),
+                repeatedFiles,
                 files -> {
                     if (!isStopped) {
                         editManifest(current -> BulkManifests.commitReservation(current, files), () -> {});
@@ -119,11 +124,8 @@ public final class BulkApplier implements ShardLog.Subscriber {
                 error -> handleReadError(manifest, error));
     }
 
-    /** The files of {@code manifest} are not pinned, so a missing one is damage only if no merge has replaced any. */
     private void handleReadError(Manifest manifest, Throwable error) {
-        if (!isStopped
-                && MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA)
-                && shard.getManifest().getFilesList().equals(manifest.getFilesList())) {
+        if (!isStopped && MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA)) {
             shard.releaseUnreadableShard(error);
         } else {
             LOGGER.warn("Cannot yet apply a bulk commit to {}", StoredManifest.describeShard(manifest), error);

@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +38,7 @@ public final class ShardCollector {
     private final List<Predicate<String>> releasedAttemptPins = new ArrayList<>();
 
     private final List<MergeJob> interruptedJobs = new ArrayList<>();
+    private final List<Set<String>> readPins = new ArrayList<>();
     private final Set<String> candidates = new LinkedHashSet<>();
     private long lastSweepNanos;
     private boolean isSweepRequested;
@@ -73,6 +75,12 @@ public final class ShardCollector {
         return jobs;
     }
 
+    /** Keeps the files {@code names} until {@code read} has ended, also in later epochs. */
+    public void pinFiles(Set<String> names, CompletableFuture<?> read) {
+        readPins.add(names);
+        context.handleResult(read.exceptionally(_ -> null), _ -> readPins.remove(names));
+    }
+
     public void addCandidates(Collection<String> names) {
         candidates.addAll(names);
     }
@@ -100,6 +108,8 @@ public final class ShardCollector {
         List<String> garbage = candidates.stream()
                 .filter(name -> !jobFileNames.contains(name) || SafetyRule.SWEEP_SKIPS_FILES_OF_JOBS.isRemoved())
                 .filter(name -> !snapshotFileNames.contains(name) || SafetyRule.SNAPSHOTS_PIN_THEIR_FILES.isRemoved())
+                .filter(name -> readPins.stream().noneMatch(names -> names.contains(name))
+                        || SafetyRule.BULK_COMMIT_PINS_LIVE_FILES.isRemoved())
                 .filter(name -> !isPinnedByAttempt.test(name))
                 .filter(name -> releasedAttemptPins.stream().noneMatch(pins -> pins.test(name))
                         || SafetyRule.REOPENED_SHARD_KEEPS_ATTEMPT_PINS.isRemoved())
