@@ -63,6 +63,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [One columnar query engine](query-engine.md)
 - [Joins and aggregations on several nodes](distributed-joins.md)
 - [Lookups and short scans on the network threads](short-queries.md)
+- [Errors of conditional subqueries as values](deferred-errors.md)
 - [A DECIMAL column without a declared scale](decimal-without-scale.md)
 - [Flight SQL on gRPC stubs, with stateless handles](sql-protocol.md)
 - [The PostgreSQL protocol](postgres-protocol.md)

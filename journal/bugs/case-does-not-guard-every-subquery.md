@@ -1,4 +1,4 @@
-# CASE does not guard every subquery (open)
+# CASE did not guard every subquery
 
 **Found by:** the developers, while they added guards.
 
@@ -12,7 +12,9 @@ of a copy of the outer relation.
 **Attempts:** Guards against overflow made queries [quadratic](guarded-subquery-is-quadratic.md) and plans
 [exponential](guarded-division-subqueries-triple-plan.md). The target was then limited to what both PostgreSQL and DuckDB guard. DuckDB
 1.5.1 failed 17 of 18 statements of the first four kinds, with the guarded error or as unsupported. It answered only the one with a constant
-false condition, as Mergepool does. So no guard was widened. A complete fix would carry a row's error through the joins as a value.
+false condition, as Mergepool does. So no guard was widened.
 
-**Test:** Five `@ExpectedFailure` tests in `SelectTest`: four whose names start with `conditional`, and
+**Fix:** Rows [carry their errors as values](../deferred-errors.md), and the guards are deleted.
+
+**Test:** `DeferredErrorTest`, and five tests in `SelectTest` that fail without the fix: four whose names start with `conditional`, and
 `longChainOfGuardedSubqueriesKeepsConditionsOnSubqueries`.

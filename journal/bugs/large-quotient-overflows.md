@@ -9,7 +9,16 @@
 
 **Fix:** A cast, an assignment or `round` divides in its own type, which leaves up to 38 integer digits.
 
-**Still open:** With a divisor such as `count(*)`, the quotients of a `DECIMAL(38, 2)` range from 1e-21 to 1e36, which no 38-digit type holds. Any other quotient of 1e20 fails, with an error that names the remedies. These options were rejected:
+**Still open:** With a divisor such as `count(*)`, the quotients of a `DECIMAL(38, 2)` range from 1e-21 to 1e36, which no 38-digit type holds. Any other quotient of 1e20 fails, with an error that names the remedies.
+
+Neither reference has a fixed scale for a quotient. For the `DECIMAL(38, 2)` values 9e21 and 0.01:
+
+| | `sum(x) / 7` | `min(x) / 7` | Type |
+|---|---|---|---|
+| PostgreSQL 18.6 | 1285714285714285714285.72 | 0.00142857142857142857 | `numeric`, with a scale for each value |
+| DuckDB 1.5.1 | 1.2857142857142858e21 | 0.0014285714285714286 | `DOUBLE` |
+
+PostgreSQL's two results need 42 digits in one Arrow column. These options were rejected:
 
 | Option | Why not |
 |---|---|

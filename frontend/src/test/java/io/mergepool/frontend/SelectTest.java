@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
-import io.mergepool.testsupport.ExpectedFailure;
 import java.math.BigDecimal;
 import java.sql.Date;
 import java.sql.PreparedStatement;
@@ -152,7 +151,6 @@ class SelectTest {
     }
 
     @Test
-    @ExpectedFailure("CASE does not guard a subquery's conditions on its own columns")
     void conditionalGuardsConditionOfSubquery() {
         assertThatCode(() -> server.queryRows("""
                 SELECT CASE WHEN (SELECT min(divisor) FROM customers) > 0
@@ -161,7 +159,6 @@ class SelectTest {
     }
 
     @Test
-    @ExpectedFailure("CASE does not guard a subquery against an overflow")
     void conditionalGuardsOverflowInSubquery() {
         assertThatCode(() -> server.queryRows("""
                 SELECT CASE WHEN id = 1 THEN (SELECT count(*) FROM orders WHERE amount = c.id + 2147483646) END
@@ -169,7 +166,6 @@ class SelectTest {
     }
 
     @Test
-    @ExpectedFailure("CASE does not guard a WITH query that is computed once")
     void conditionalGuardsNamedQuery() {
         assertThatCode(() -> server.queryRows("""
                 WITH totals AS (SELECT sum(100 / divisor) AS total FROM customers)
@@ -177,7 +173,6 @@ class SelectTest {
     }
 
     @Test
-    @ExpectedFailure("A CASE that reads both sides of a FULL JOIN guards no subquery")
     void conditionalOverBothSidesOfFullJoinGuardsSubquery() {
         assertThatCode(() -> server.queryRows("""
                 SELECT count(*) FROM customers c FULL JOIN orders o ON o.customer_id = c.id
@@ -301,7 +296,6 @@ class SelectTest {
         assertThat(server.queryText("SELECT quantity FROM parcels")).isEqualTo("2");
     }
 
-    /** The fifth lookup and the later ones are guarded only by the conditions on the outer row. */
     @Test
     void longChainOfGuardedSubqueriesKeepsConditionsOnOuterRow() throws Exception {
         assertThat(server.queryText(
@@ -334,14 +328,13 @@ class SelectTest {
     }
 
     @Test
-    @ExpectedFailure("From the fifth on, a subquery is not guarded by the values of the earlier ones")
     void longChainOfGuardedSubqueriesKeepsConditionsOnSubqueries() {
         assertThatCode(() -> server.queryRows("SELECT coalesce(%s) FROM customers c"
                         .formatted(joinLookups("(SELECT amount / (c.id + 3 - %d) FROM orders WHERE id = c.id)"))))
                 .doesNotThrowAnyException();
     }
 
-    /** The operand of each subquery needs a guard, which contains the results of all earlier subqueries. */
+    /** The operand of each subquery fails for a row that an earlier branch takes. */
     @ParameterizedTest
     @CsvSource(delimiterString = "=>", textBlock = """
             IN (SELECT amount FROM orders) => -1;25;null
@@ -364,7 +357,7 @@ class SelectTest {
         return IntStream.range(0, 10).mapToObj(format::formatted).collect(Collectors.joining(", "));
     }
 
-    /** Neither guard implies the other, so the subquery is joined twice. All of its rows tie, and their values differ. */
+    /** All rows of the subquery tie, and their values differ. */
     @Test
     void subqueryHasOneValueUnderTwoGuards() throws Exception {
         String sql = """
@@ -372,10 +365,8 @@ class SelectTest {
                 HAVING CASE WHEN id > 0 THEN price END <> CASE WHEN id < 9 THEN price END""";
 
         assertThat(server.queryText(sql)).isEmpty();
-        // The evaluations rarely differ on one node, so the plan must show that the second use prefers the first one's
-        // column.
-        assertThat(server.queryText("EXPLAIN " + sql))
-                .containsPattern("\\(id > 0\\), (\\$\\d+), NULL\\) <> [^;]*\\(id > 0\\), true, false\\), \\1,");
+        // Two evaluations rarely differ on one node, so the plan must show that there is one.
+        assertThat(server.queryText("EXPLAIN " + sql)).containsOnlyOnce("Scan orders");
     }
 
     @Test

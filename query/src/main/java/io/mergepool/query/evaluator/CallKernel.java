@@ -1,5 +1,6 @@
 package io.mergepool.query.evaluator;
 
+import io.mergepool.common.MergepoolException;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.encoding.Bytes;
 import io.mergepool.format.vector.BytesVector;
@@ -15,6 +16,10 @@ import io.mergepool.query.vector.LargeValues;
 import io.mergepool.query.vector.WideDecimals;
 import io.mergepool.storage.scan.ScanBuffers;
 import java.math.RoundingMode;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
@@ -25,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * for common cases, and leaves the others and the errors to this class.
  */
 abstract class CallKernel implements VectorExpression {
+    private static final int MAX_REMEMBERED_ERROR_COUNT = 8;
     private static final long[] POWERS_OF_TEN = LongStream.iterate(1, power -> 10 * power)
             .limit(ColumnType.MAX_LONG_PRECISION + 1)
             .toArray();
@@ -35,6 +41,7 @@ abstract class CallKernel implements VectorExpression {
     private final LongConsumer reserveBytes;
     private final VectorExpression[] argumentKernels;
     private final ColumnVector[] argumentVectors;
+    private final @Nullable RowErrors rowErrors;
 
     CallKernel(Expression.Call call, VectorCompiler compiler) {
         this.call = call;
@@ -46,6 +53,7 @@ abstract class CallKernel implements VectorExpression {
             argumentKernels[index] = compiler.compileExpression(call.arguments().get(index));
         }
         this.argumentVectors = new ColumnVector[argumentKernels.length];
+        this.rowErrors = compiler.getRowErrors();
     }
 
     /** Returns null if the rows must be computed one at a time. */
@@ -61,17 +69,34 @@ abstract class CallKernel implements VectorExpression {
     @Override
     public final ColumnVector evaluateRows(Batch batch, int[] rows, int count) {
         ColumnVector[] arguments = evaluateArguments(batch, rows, count);
-        ColumnVector result = tryComputeVector(arguments, count);
-        return result != null ? result : computeEachRow(arguments, count);
+        ColumnVector result = rowErrors == null
+                ? tryComputeVector(arguments, count)
+                : tryComputeRecording(arguments, rows, count, rowErrors);
+        return result != null ? result : computeEachRow(arguments, rows, count);
     }
 
-    private ColumnVector computeEachRow(ColumnVector[] arguments, int count) {
+    /** Records the errors that a subclass finds without an exception, and makes an argument of their rows NULL. */
+    void excludeFailingRows(ColumnVector[] arguments, int[] rows, int count, RowErrors errors) {}
+
+    private @Nullable ColumnVector tryComputeRecording(
+            ColumnVector[] arguments, int[] rows, int count, RowErrors errors) {
+        excludeFailingRows(arguments, rows, count, errors);
+        try {
+            return tryComputeVector(arguments, count);
+        } catch (MergepoolException error) {
+            RowErrors.requireRowError(error);
+            return null;
+        }
+    }
+
+    private ColumnVector computeEachRow(ColumnVector[] arguments, int[] rows, int count) {
         ColumnType type = call.type();
         long[] results = buffers.getValues(type.isBytes() ? 0 : count);
         boolean[] nulls = buffers.getNulls(count);
         boolean hasNull = false;
         bytesResult.clearRows(false);
         @Nullable Object[] values = new Object[arguments.length];
+        Map<List<@Nullable Object>, Integer> errorEntries = new HashMap<>();
         for (int rowIndex = 0; rowIndex < count; rowIndex++) {
             for (int index = 0; index < values.length; index++) {
                 Expression argument = call.arguments().get(index);
@@ -82,7 +107,9 @@ abstract class CallKernel implements VectorExpression {
                     LargeValues.checkActive(text.length(), reserveBytes);
                 }
             }
-            Object result = ScalarFunctions.evaluateCall(call, values);
+            Object result = rowErrors == null
+                    ? ScalarFunctions.evaluateCall(call, values)
+                    : evaluateRecording(values, rows[rowIndex], rowErrors, errorEntries);
             if (type.isBytes()) {
                 byte[] bytes = result == null ? null : Values.toBytes(type, result);
                 bytesResult.appendBytes(bytes, 0, bytes == null ? 0 : bytes.length);
@@ -93,6 +120,28 @@ abstract class CallKernel implements VectorExpression {
             }
         }
         return type.isBytes() ? bytesResult.getVector() : new LongVector(results, hasNull ? nulls : null);
+    }
+
+    /**
+     * Returns NULL for a row that fails.
+     *
+     * @param errorEntries the entry in {@code errors} by the arguments that have failed, because an exception is slow
+     */
+    private @Nullable Object evaluateRecording(
+            @Nullable Object[] values, int row, RowErrors errors, Map<List<@Nullable Object>, Integer> errorEntries) {
+        Integer entryIndex = errorEntries.get(Arrays.asList(values));
+        if (entryIndex == null) {
+            try {
+                return ScalarFunctions.evaluateCall(call, values);
+            } catch (MergepoolException error) {
+                entryIndex = errors.addEntry(error);
+                if (errorEntries.size() < MAX_REMEMBERED_ERROR_COUNT) {
+                    errorEntries.put(Arrays.asList(values.clone()), entryIndex);
+                }
+            }
+        }
+        errors.recordError(row, entryIndex);
+        return null;
     }
 
     /** Collects the unscaled DECIMAL that {@code computeRow} gives each row. Returns null if one is out of range. */

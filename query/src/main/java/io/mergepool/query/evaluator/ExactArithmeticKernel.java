@@ -1,11 +1,13 @@
 package io.mergepool.query.evaluator;
 
+import io.mergepool.common.ErrorReason;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.NumericFunctions;
 import io.mergepool.query.expression.ScalarFunction;
+import io.mergepool.query.value.ErrorValues;
 import io.mergepool.query.vector.WideDecimals;
 import io.mergepool.storage.scan.ScanBuffers;
 import java.math.RoundingMode;
@@ -61,6 +63,27 @@ final class ExactArithmeticKernel extends CallKernel {
         return usesInt128
                 ? tryComputeWide(arguments[0], Objects.requireNonNullElse(right, arguments[1]), nulls, count)
                 : null;
+    }
+
+    /** A CASE around a subquery often excludes many rows with a zero divisor, so these cost no exception. */
+    @Override
+    void excludeFailingRows(ColumnVector[] arguments, int[] rows, int count, RowErrors errors) {
+        LongVector divisors = function == ScalarFunction.DIVIDE || function == ScalarFunction.REMAINDER
+                ? WideDecimals.narrowVector(arguments[1], count, rightBuffers)
+                : null;
+        if (divisors == null) {
+            return;
+        }
+        int entryIndex = errors.addEntry(ErrorValues.encodeError(ErrorReason.DIVISION_BY_ZERO, "Division by zero"));
+        boolean[] nulls = rightBuffers.getNulls(count);
+        for (int index = 0; index < count; index++) {
+            boolean isNull = divisors.isNull(index) || arguments[0].isNull(index);
+            nulls[index] = isNull || divisors.values()[index] == 0;
+            if (nulls[index] && !isNull) {
+                errors.recordError(rows[index], entryIndex);
+            }
+        }
+        arguments[1] = new LongVector(divisors.values(), nulls);
     }
 
     private @Nullable ColumnVector tryComputeWide(

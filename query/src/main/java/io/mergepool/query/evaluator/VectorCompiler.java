@@ -25,15 +25,27 @@ public final class VectorCompiler {
     private final LongConsumer reserveBytes;
     /** The size of the results that each {@link DictionaryKernel} remembers, or 0 for no such kernel. */
     private final int maxDictionaryResultBytes;
+    /** Where the kernels record errors, or null if they throw them. */
+    private final @Nullable RowErrors rowErrors;
 
     /** @param reserveBytes is called before a kernel's buffers grow */
     public VectorCompiler(LongConsumer reserveBytes) {
-        this(reserveBytes, MAX_DICTIONARY_RESULT_BYTES);
+        this(reserveBytes, MAX_DICTIONARY_RESULT_BYTES, null);
     }
 
-    private VectorCompiler(LongConsumer reserveBytes, int maxDictionaryResultBytes) {
+    private VectorCompiler(LongConsumer reserveBytes, int maxDictionaryResultBytes, @Nullable RowErrors rowErrors) {
         this.reserveBytes = reserveBytes;
         this.maxDictionaryResultBytes = maxDictionaryResultBytes;
+        this.rowErrors = rowErrors;
+    }
+
+    VectorCompiler withRowErrors(@Nullable RowErrors otherRowErrors) {
+        return new VectorCompiler(reserveBytes, maxDictionaryResultBytes, otherRowErrors);
+    }
+
+    @Nullable
+    RowErrors getRowErrors() {
+        return rowErrors;
     }
 
     LongConsumer getReservation() {
@@ -68,13 +80,17 @@ public final class VectorCompiler {
         if (tested != null) {
             return new TestKernel(compileExpression(tested.value()), tested.test(), createBuffers());
         }
-        Expression.ColumnReference column = maxDictionaryResultBytes > 0 ? findOnlyTextColumn(call) : null;
+        // An error is recorded for a row of the batch, not for an entry of a dictionary.
+        Expression.ColumnReference column =
+                maxDictionaryResultBytes > 0 && (rowErrors == null || !Expressions.canFail(call))
+                        ? findOnlyTextColumn(call)
+                        : null;
         if (column != null) {
             Expression ofEntry =
                     Expressions.replaceColumns(call, _ -> new Expression.ColumnReference(0, column.type()));
             return new DictionaryKernel(
                     compileColumn(column.index()),
-                    new VectorCompiler(reserveBytes, 0).compileExpression(ofEntry),
+                    new VectorCompiler(reserveBytes, 0, null).compileExpression(ofEntry),
                     call.type(),
                     this);
         }
@@ -82,6 +98,8 @@ public final class VectorCompiler {
         return switch (call.function()) {
             case AND, OR -> new ConnectiveKernel(call, this);
             case GREATEST, LEAST, POWER, DATE_DIFF, TIMESTAMP_DIFF -> new LongPairKernel(call, this);
+            case TRY, ERROR_OF -> new TryKernel(call, this);
+            case RAISE_IF -> new RaiseKernel(call, this);
             case CASE, COALESCE -> new ConditionalKernel(call, this);
             case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> new ComparisonKernel(call, this);
             case ADD, SUBTRACT, MULTIPLY, DIVIDE, CHECKED_DIVIDE, REMAINDER ->
@@ -108,7 +126,7 @@ public final class VectorCompiler {
         }
         // Each operand of AND and OR has its own buffers, so all calls share one slice size and one budget. A buffer
         // grows by doubling.
-        VectorCompiler compiler = new VectorCompiler(reserveBytes, maxDictionaryResultBytes / 2 / callCount);
+        VectorCompiler compiler = new VectorCompiler(reserveBytes, maxDictionaryResultBytes / 2 / callCount, rowErrors);
         return sliceRows(condition, compiler.compileOperands(condition, (_, predicate) -> predicate));
     }
 

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Expression {
     Constant TRUE = new Constant(true, ColumnType.BOOLEAN);
     Constant FALSE = new Constant(false, ColumnType.BOOLEAN);
+    /** The error value of a row that has no error. */
+    Constant NO_ERROR = new Constant(null, ColumnType.VARCHAR);
 
     ColumnType type();
 

@@ -1,6 +1,7 @@
 package io.mergepool.query.expression;
 
 import io.mergepool.format.ColumnType;
+import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.expression.Expression.Call;
 import io.mergepool.query.expression.Expression.ColumnReference;
 import io.mergepool.query.expression.Expression.Constant;
@@ -103,7 +104,7 @@ public final class Expressions {
 
     /** Returns false only if no row can make {@code expression} raise an error. */
     public static boolean canFail(Expression expression) {
-        if (!(expression instanceof Call call)) {
+        if (!(expression instanceof Call call) || catchesErrors(call)) {
             return false;
         }
         List<Expression> arguments = call.arguments();
@@ -122,7 +123,34 @@ public final class Expressions {
                         && pattern.value() instanceof String text
                         && LikePattern.isWithinLimit(text));
             case CAST -> !Casts.isTotal(arguments.getFirst().type(), call.type());
+            case ADD, SUBTRACT, MULTIPLY, DIVIDE, REMAINDER -> canArithmeticFail(call);
             default -> !call.function().isComparison();
         };
+    }
+
+    public static boolean catchesErrors(Call call) {
+        return call.function() == ScalarFunction.TRY || call.function() == ScalarFunction.ERROR_OF;
+    }
+
+    private static boolean canArithmeticFail(Call call) {
+        ColumnType type = call.type();
+        if (type.kind() == TypeKind.DOUBLE) {
+            return false;
+        }
+        if (call.function() == ScalarFunction.DIVIDE || call.function() == ScalarFunction.REMAINDER) {
+            return !(call.arguments().getLast() instanceof Constant constant
+                    && constant.value() instanceof Long divisor
+                    && divisor > 0);
+        }
+        ColumnType left = call.arguments().getFirst().type();
+        ColumnType right = call.arguments().getLast().type();
+        boolean isProduct = call.function() == ScalarFunction.MULTIPLY;
+        int scale = isProduct ? left.scale() + right.scale() : Math.max(left.scale(), right.scale());
+        int integerDigits = isProduct
+                ? Casts.countIntegerDigits(left) + Casts.countIntegerDigits(right)
+                : Math.max(Casts.countIntegerDigits(left), Casts.countIntegerDigits(right)) + 1;
+        return type.kind() != TypeKind.DECIMAL
+                || type.scale() < scale
+                || Casts.countIntegerDigits(type) < integerDigits;
     }
 }

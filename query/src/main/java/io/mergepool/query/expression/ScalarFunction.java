@@ -17,6 +17,12 @@ public enum ScalarFunction {
     LEAST,
     /** (BIGINT row count of a scalar subquery, its value): the value, or an error if the count is above 1. */
     SINGLE_VALUE,
+    /** (operand, constant of its type): the operand, or the constant for a row on which it fails. */
+    TRY,
+    /** (operand, any value): the operand's error value, or NULL. A row whose second argument is not NULL has no error. */
+    ERROR_OF,
+    /** (error value, value): the value, or the error if that is not NULL. */
+    RAISE_IF,
 
     NOT,
     /** The six comparisons take two arguments of one type. If only one is a constant, it is the second. */
@@ -106,7 +112,18 @@ public enum ScalarFunction {
     /** Returns whether the result is NULL exactly if an argument is. */
     public boolean isStrict() {
         return switch (this) {
-            case AND, OR, CASE, COALESCE, IS_NULL, IS_NOT_DISTINCT, GREATEST, LEAST, SINGLE_VALUE -> false;
+            case AND,
+                    OR,
+                    CASE,
+                    COALESCE,
+                    IS_NULL,
+                    IS_NOT_DISTINCT,
+                    GREATEST,
+                    LEAST,
+                    SINGLE_VALUE,
+                    TRY,
+                    ERROR_OF,
+                    RAISE_IF -> false;
             default -> true;
         };
     }

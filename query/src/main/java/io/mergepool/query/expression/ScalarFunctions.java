@@ -8,6 +8,7 @@ import io.mergepool.format.vector.Values;
 import io.mergepool.query.expression.Expression.Call;
 import io.mergepool.query.expression.Expression.Constant;
 import io.mergepool.query.value.Casts;
+import io.mergepool.query.value.ErrorValues;
 import io.mergepool.query.value.SqlValues;
 import java.math.RoundingMode;
 import java.time.Instant;
@@ -36,6 +37,14 @@ public final class ScalarFunctions {
             case SINGLE_VALUE -> {
                 if (values.getFirst() instanceof Long rowCount && rowCount > 1) {
                     throw createInvalidArgument("A subquery used as a value returned more than one row");
+                }
+                yield values.getLast();
+            }
+            case TRY -> values.getFirst();
+            case ERROR_OF -> null;
+            case RAISE_IF -> {
+                if (values.getFirst() instanceof String errorValue) {
+                    throw ErrorValues.decodeError(errorValue);
                 }
                 yield values.getLast();
             }
@@ -130,8 +139,18 @@ public final class ScalarFunctions {
             case CONVERT_TIMEZONE -> TimeFunctions.convertTimeZone((Instant) first, (String) second, (String) last);
             case DATE_DIFF -> TimeField.valueOf((String) last).countBoundaries((Instant) first, (Instant) second);
             case TIMESTAMP_DIFF -> TimeField.valueOf((String) last).countWholeUnits((Instant) first, (Instant) second);
-            case AND, OR, CASE, COALESCE, IS_NULL, IS_NOT_DISTINCT, GREATEST, LEAST, SINGLE_VALUE ->
-                throw new IllegalArgumentException(function + " is not strict");
+            case AND,
+                    OR,
+                    CASE,
+                    COALESCE,
+                    IS_NULL,
+                    IS_NOT_DISTINCT,
+                    GREATEST,
+                    LEAST,
+                    SINGLE_VALUE,
+                    TRY,
+                    ERROR_OF,
+                    RAISE_IF -> throw new IllegalArgumentException(function + " is not strict");
         };
     }
 

@@ -13,6 +13,7 @@ import io.mergepool.query.expression.Expression.Constant;
 import io.mergepool.query.expression.Expressions;
 import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.value.SqlErrors;
+import io.mergepool.sql.optimize.ErrorDeferrer;
 import io.mergepool.sql.optimize.Optimizer;
 import io.mergepool.sql.optimize.Simplifier;
 import io.mergepool.sql.parse.ParsedStatement;
@@ -43,6 +44,7 @@ final class BindContext {
     final ColumnAllocator allocator = new ColumnAllocator();
     final Coercions coercions = new Coercions();
     final Subqueries subqueries = new Subqueries(allocator);
+    final ErrorDeferrer errorDeferrer = new ErrorDeferrer(allocator);
 
     private final Map<String, TableDefinition> tablesByName = new TreeMap<>(Identifiers.ORDER);
     private final Set<Long> scannedTableIds = new HashSet<>();
@@ -153,7 +155,8 @@ final class BindContext {
     }
 
     PlanNode createPlan(Relation relation, List<Expression> outputs) {
-        PlanNode plan = Optimizer.createPlan(relation, outputs, catalog::getStatistics);
+        PlanNode plan =
+                Optimizer.createPlan(errorDeferrer.redirectSharedSubplans(relation), outputs, catalog::getStatistics);
         checkDepth(plan, 1);
         return plan;
     }

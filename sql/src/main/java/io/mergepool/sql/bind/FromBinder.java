@@ -26,7 +26,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the tables and joins of a FROM clause. */
@@ -122,11 +121,7 @@ final class FromBinder {
                 condition,
                 part -> context.subqueries.collectInputIds(List.of(part)).intersects(rightIds)
                         ? rightBuilder
-                        : leftBuilder,
-                part -> {
-                    BitSet inputIds = context.subqueries.collectInputIds(List.of(part));
-                    return type != JoinType.FULL || !inputIds.intersects(leftIds) || !inputIds.intersects(rightIds);
-                });
+                        : leftBuilder);
         Relation rightInput = rightBuilder.getRelation();
         if (!Relations.collectIds(Relations.findOuterColumns(rightInput)).intersects(leftIds)) {
             return new Relation.Join(
@@ -140,30 +135,10 @@ final class FromBinder {
         return leftBuilder.getRelation();
     }
 
-    /**
-     * Joins each subquery of {@code expression} to the side that {@code selectSide} returns for it. One that needs a guard is
-     * joined together with the CASE or COALESCE around it, if {@code canJoinWhole} accepts that.
-     */
-    private Expression joinSubqueries(
-            Expression expression,
-            Function<Expression, RelationBuilder> selectSide,
-            Predicate<Expression> canJoinWhole) {
-        if (!(expression instanceof Expression.Call call)) {
-            return expression instanceof Expression.Constant
-                    ? expression
-                    : selectSide.apply(expression).joinSubqueries(expression);
-        }
-        if (Guards.isConditional(call.function())
-                && context.subqueries.listPlaceholders(call).stream().anyMatch(context.subqueries::needsGuard)
-                && canJoinWhole.test(call)) {
-            return selectSide.apply(call).joinSubqueries(call);
-        }
-        return new Expression.Call(
-                call.function(),
-                call.arguments().stream()
-                        .map(argument -> joinSubqueries(argument, selectSide, canJoinWhole))
-                        .toList(),
-                call.type());
+    /** Joins each subquery of {@code expression} to the side that {@code selectSide} returns for it. */
+    private static Expression joinSubqueries(Expression expression, Function<Expression, RelationBuilder> selectSide) {
+        return Branch.ALL_ROWS.mapColumns(
+                expression, (column, branch) -> selectSide.apply(column).joinSubqueries(column, branch));
     }
 
     private static List<String> listCommonNames(Source left, Source right) {

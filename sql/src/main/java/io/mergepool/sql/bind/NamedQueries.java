@@ -73,7 +73,7 @@ final class NamedQueries {
             return table;
         }
         firstUse = new BoundTable(
-                context.allocator.createNamedQuery(relation, table.columns()), table.names(), table.columns());
+                context.allocator.createShared(relation, table.columns()), table.names(), table.columns());
         return firstUse;
     }
 

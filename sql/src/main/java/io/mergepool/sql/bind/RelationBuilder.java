@@ -1,8 +1,6 @@
 package io.mergepool.sql.bind;
 
-import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.ListMultimap;
 import io.mergepool.format.ColumnType;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.Call;
@@ -13,48 +11,40 @@ import io.mergepool.query.plan.AggregateCall;
 import io.mergepool.query.plan.JoinKind;
 import io.mergepool.query.plan.SortKey;
 import io.mergepool.sql.optimize.Decorrelator;
+import io.mergepool.sql.optimize.DeferredRelation;
 import io.mergepool.sql.optimize.DomainSource;
 import io.mergepool.sql.optimize.Simplifier;
-import io.mergepool.sql.optimize.SubqueryGuard;
 import io.mergepool.sql.relation.Calls;
+import io.mergepool.sql.relation.ErrorCalls;
 import io.mergepool.sql.relation.Relation;
 import io.mergepool.sql.relation.Relations;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Extends a relation with computed columns and filters, and joins the subqueries that those use. */
 final class RelationBuilder {
-    /** A guard that reads an earlier subquery copies the relation with that join, which about triples the plan. */
-    private static final int MAX_CHAINED_GUARD_COUNT = 3;
+    /** Each of these conditions is copied into the domain of a subquery. */
+    private static final int MAX_DOMAIN_CONDITION_COUNT = 8;
 
-    /** {@code value} is that of the subquery for the rows that satisfy {@code guard}. */
-    private record SubqueryUse(Expression guard, Expression value) {}
+    /** {@code value} is that of the subquery for the rows that satisfy {@code conditions}. */
+    private record SubqueryValue(List<Expression> conditions, Expression value) {}
 
     private final BindContext context;
     private final Map<Expression, ColumnReference> columnsByExpression = new HashMap<>();
-    private final ListMultimap<ColumnReference, SubqueryUse> usesByPlaceholder = ArrayListMultimap.create();
-    private final Set<Expression> guards = new LinkedHashSet<>();
+    private final Map<ColumnReference, SubqueryValue> valuesByPlaceholder = new HashMap<>();
     private final Map<ColumnReference, Expression> pendingColumns = new LinkedHashMap<>();
     private Relation relation;
 
     /** The relation without the joins of the current clause's subqueries, so that their domains do not nest. */
     private DomainSource domainSource;
-
-    /** The relation of {@link #domainSource}, then its extensions by the joins that a guard of the current clause reads. */
-    private final List<Relation> guardSources = new ArrayList<>();
 
     /** Caches the columns of {@link #relation}. */
     private @Nullable BitSet columnIds;
@@ -78,14 +68,14 @@ final class RelationBuilder {
 
     /** Continues with an operator whose input is {@link #getRelation}. */
     void setRelation(Relation newRelation) {
-        if (!usesByPlaceholder.isEmpty()) {
+        if (!valuesByPlaceholder.isEmpty()) {
             // Joining a subquery again while its columns remain would give two inputs the same identifiers.
             BitSet droppedIds = relation.getColumnIds();
             droppedIds.andNot(newRelation.getColumnIds());
-            usesByPlaceholder
+            valuesByPlaceholder
                     .values()
-                    .removeIf(use ->
-                            Relations.readsAny(use.value(), droppedIds) || Relations.readsAny(use.guard(), droppedIds));
+                    .removeIf(joined -> Relations.readsAny(joined.value(), droppedIds)
+                            || Relations.collectIds(joined.conditions()).intersects(droppedIds));
         }
         extendRelation(newRelation);
         hasJoinedSubquery = false;
@@ -178,7 +168,7 @@ final class RelationBuilder {
                 && context.subqueries.findSubquery(negated.getFirst()) instanceof Subqueries.Match match
                 && !comparesWithExtremes(match)) {
             joinMatches(JoinKind.ANTI, match.relation(), match.condition(), null);
-            return Calls.createPredicate(ScalarFunction.NOT, joinUnknownMatches(match, Expression.TRUE));
+            return Calls.createPredicate(ScalarFunction.NOT, joinUnknownMatches(match, match));
         }
         return joinCondition(conjunct);
     }
@@ -198,143 +188,131 @@ final class RelationBuilder {
 
     /** Joins the subqueries of {@code expression}, and returns it in terms of the joined columns. */
     Expression joinSubqueries(Expression expression) {
-        return context.subqueries.isEmpty() ? expression : joinSubqueries(expression, () -> Expression.TRUE);
+        return context.subqueries.isEmpty() ? expression : joinSubqueries(expression, Branch.ALL_ROWS);
     }
 
-    /** @param guard returns the condition under which a row evaluates {@code expression} */
-    private Expression joinSubqueries(Expression expression, Supplier<Expression> guard) {
-        if (!(expression instanceof Call call)) {
-            return expression instanceof ColumnReference column ? joinPlaceholder(column, guard) : expression;
-        }
-        List<Expression> arguments = new ArrayList<>(call.arguments().size());
-        Supplier<Expression> argumentGuard = () -> Guards.createGuard(call.function(), arguments, guard.get());
-        for (Expression argument : call.arguments()) {
-            arguments.add(joinSubqueries(argument, argumentGuard));
-        }
-        return new Call(call.function(), arguments, call.type());
+    Expression joinSubqueries(Expression expression, Branch branch) {
+        return branch.mapColumns(expression, this::joinPlaceholder);
     }
 
-    /**
-     * Returns the guards of the subqueries that were joined since the last call. A subquery's value is meaningless for a row
-     * on which its guard does not hold.
-     */
-    List<Expression> takeGuards() {
-        List<Expression> taken = List.copyOf(guards);
-        guards.clear();
-        return taken;
-    }
-
-    private Expression joinPlaceholder(ColumnReference column, Supplier<Expression> guard) {
+    private Expression joinPlaceholder(ColumnReference column, Branch branch) {
         Subqueries.Subquery subquery = context.subqueries.findSubquery(column);
         if (subquery == null) {
             return column;
         }
-        List<SubqueryUse> uses = usesByPlaceholder.get(column);
-        Expression exactGuard = findUse(uses, Expression.TRUE).isEmpty() && context.subqueries.needsGuard(column)
-                ? guard.get()
-                : Expression.TRUE;
-        context.countCopy(Operand.of(exactGuard));
-        Expression limitedGuard = limitGuard(exactGuard);
-        SubqueryUse use = findUse(uses, exactGuard)
-                .or(() -> findUse(uses, limitedGuard))
-                .orElseGet(() -> addUse(subquery, limitedGuard, uses));
-        context.countCopy(Operand.of(use.value()));
-        return use.value();
-    }
-
-    /** Returns a use whose value is valid wherever {@code guard} holds. */
-    private static Optional<SubqueryUse> findUse(List<SubqueryUse> uses, Expression guard) {
-        return uses.stream()
-                .filter(use -> Guards.impliesGuard(guard, use.guard()))
-                .findFirst();
-    }
-
-    /** Joins {@code subquery} once more, and adds the result to its {@code uses}. */
-    private SubqueryUse addUse(Subqueries.Subquery subquery, Expression guard, List<SubqueryUse> uses) {
-        Expression joinedValue = switch (guard.equals(Expression.TRUE) ? subquery : applyGuard(subquery, guard)) {
-            case Subqueries.Scalar scalar -> joinScalar(scalar);
-            case Subqueries.Match match ->
-                Calls.createPredicate(
-                        ScalarFunction.OR,
-                        joinTrueMatches(match),
-                        Calls.createPredicate(ScalarFunction.AND, joinUnknownMatches(match, guard), Calls.UNKNOWN));
-        };
-        // Each join evaluates the subquery, so a row that has a value from an earlier one must keep it.
-        List<Expression> branches = new ArrayList<>();
-        if (!uses.isEmpty() && !Relations.isDeterministic(subquery.relation(), _ -> false)) {
-            uses.forEach(use -> Collections.addAll(branches, use.guard(), use.value()));
+        SubqueryValue joined = valuesByPlaceholder.get(column);
+        if (joined == null) {
+            joined = joinSubquery(subquery, branch);
+        } else if (!branch.listConditions(getColumnIds()).containsAll(joined.conditions())) {
+            // A second evaluation can have another result, so a row keeps the value that it already has.
+            Expression otherValue = joinSubquery(subquery, new Branch(Branch.ALL_ROWS, Expression.TRUE))
+                    .value();
+            joined = new SubqueryValue(
+                    List.of(),
+                    Calls.createCall(
+                            ScalarFunction.CASE,
+                            column.type(),
+                            Expressions.combineConjuncts(joined.conditions()),
+                            joined.value(),
+                            otherValue));
         }
-        branches.add(joinedValue);
-        SubqueryUse use = new SubqueryUse(
-                guard,
-                branches.size() == 1
-                        ? joinedValue
-                        : Calls.createCall(ScalarFunction.CASE, joinedValue.type(), branches));
-        uses.add(use);
-        guards.add(guard);
-        return use;
+        valuesByPlaceholder.put(column, joined);
+        context.countCopy(Operand.of(joined.value()));
+        return joined.value();
     }
 
-    /** Drops the conditions on the current clause's subqueries, once too many guards have copied their joins. */
-    private Expression limitGuard(Expression guard) {
-        return hasJoinedSubquery && guardSources.size() > MAX_CHAINED_GUARD_COUNT
-                ? Guards.weakenGuard(guard, collectMissingIds(guardSources.getFirst()))
-                : guard;
-    }
-
-    /** Returns the columns that were added after {@code source}. */
-    private BitSet collectMissingIds(Relation source) {
-        BitSet missingIds = getRelation().getColumnIds();
-        missingIds.andNot(source.getColumnIds());
-        return missingIds;
-    }
-
-    /** Returns a subquery that has the value of {@code subquery} where {@code guard} holds, and fails for no other row. */
-    private Subqueries.Subquery applyGuard(Subqueries.Subquery subquery, Expression guard) {
-        return switch (subquery) {
-            case Subqueries.Scalar scalar -> {
-                // It may be joined again under another guard, so it shows only a new column.
-                ColumnReference value =
-                        context.allocator.createColumn(scalar.value().type());
-                yield new Subqueries.Scalar(
-                        guardRelation(
-                                Relations.renameColumns(scalar.relation(), List.of(scalar.value()), List.of(value)),
-                                guard),
-                        value);
-            }
-            case Subqueries.Match match -> {
-                Subqueries.Match guarded = match.mapExpressions(expression -> joinSubqueries(expression, () -> guard));
-                if (SubqueryGuard.needsGuard(match.relation())) {
-                    guarded = guarded.withRelation(guardRelation(match.relation(), guard));
-                }
-                // Only a join evaluates the operands outside their branch. A guard in the subquery's value would become
-                // part of each later guard, and so double its size.
-                yield comparesWithExtremes(guarded)
-                        ? guarded
-                        : guarded.mapExpressions(expression ->
-                                Guards.guardOperands(expression, Relations.collectIds(match.columns()), guard));
-            }
-        };
-    }
-
-    private Relation guardRelation(Relation subquery, Expression guard) {
+    /** A subquery that is computed for each value of a domain gets only the values of rows that may reach {@code branch}. */
+    private SubqueryValue joinSubquery(Subqueries.Subquery original, Branch branch) {
+        Subqueries.Subquery subquery = original instanceof Subqueries.Match match
+                ? match.mapExpressions(expression -> joinSubqueries(expression, branch))
+                : original;
+        if (!branch.isConditional()) {
+            return new SubqueryValue(
+                    List.of(),
+                    switch (subquery) {
+                        case Subqueries.Scalar scalar ->
+                            joinValue(createDecorrelator()
+                                    .decorrelateValue(redirectSharedSubplans(scalar.relation()), scalar.value()));
+                        case Subqueries.Match match -> joinMatch(match, match);
+                    });
+        }
         fixDomainSource();
-        for (Relation source : guardSources) {
-            if (!Relations.readsAny(guard, collectMissingIds(source))) {
-                return SubqueryGuard.applyGuard(subquery, guard, source, context.allocator);
-            }
-        }
-        extendRelation(context.allocator.makeRepeatable(getRelation()));
-        guardSources.add(relation);
-        return SubqueryGuard.applyGuard(subquery, guard, relation, context.allocator);
+        DomainSource allRows = domainSource;
+        List<Expression> conditions = branch
+                .listConditions(allRows.getRelation().getColumnIds())
+                .stream()
+                .limit(MAX_DOMAIN_CONDITION_COUNT)
+                .toList();
+        domainSource = new DomainSource(Relations.addFilter(allRows.getRelation(), conditions));
+        Expression value = switch (subquery) {
+            case Subqueries.Scalar scalar -> joinDeferredScalar(scalar);
+            case Subqueries.Match match -> joinDeferredMatch(match);
+        };
+        SubqueryValue joined = new SubqueryValue(domainSource.isUsed() ? conditions : List.of(), value);
+        domainSource = allRows;
+        return joined;
     }
 
-    private Expression joinScalar(Subqueries.Scalar scalar) {
-        Decorrelator.JoinInput input = createDecorrelator().decorrelateValue(scalar.relation(), scalar.value());
+    /** The join fails for no row. The result raises the error that the subquery has for the row that evaluates it. */
+    private Expression joinDeferredScalar(Subqueries.Scalar scalar) {
+        Decorrelator.JoinInput inlined = Decorrelator.inlineScalar(scalar.relation(), scalar.value());
+        DeferredRelation deferred = context.errorDeferrer.deferErrors(inlined.relation());
+        Expression error = joinErrorQueries(deferred);
+        Expression value = ErrorCalls.createRaise(
+                deferred.rowError(), deferred.raiseValueErrors(inlined.outputs().getFirst()));
+        return ErrorCalls.createRaise(
+                error, joinValue(createDecorrelator().decorrelateWithNewColumns(deferred.relation(), value)));
+    }
+
+    /** Like {@link #joinDeferredScalar}. A mark carries no error, so a further join finds those of the subquery's rows. */
+    private Expression joinDeferredMatch(Subqueries.Match match) {
+        DeferredRelation rows = context.errorDeferrer.deferErrors(match.relation());
+        BitSet innerIds = Relations.collectIds(match.columns());
+        List<Expression> outerErrors = new ArrayList<>();
+        List<Expression> innerErrors = new ArrayList<>(List.of(rows.rowError()));
+        match.columns().forEach(column -> innerErrors.add(rows.getValueError(column)));
+        Subqueries.Match deferredMatch =
+                match.mapExpressions(expression -> catchOperandErrors(expression, innerIds, innerErrors, outerErrors));
+        DeferredRelation deferred = rows.addErrorQuery(ErrorCalls.combineErrors(innerErrors), context.allocator);
+        outerErrors.add(joinErrorQueries(deferred));
+        Expression value = joinMatch(deferredMatch.withRelation(deferred.relation()), match);
+        return ErrorCalls.createRaise(ErrorCalls.combineErrors(outerErrors), value);
+    }
+
+    /** Makes each side of the comparisons in {@code condition} NULL where it fails, and adds its error to that side's list. */
+    private static Expression catchOperandErrors(
+            Expression condition, BitSet innerIds, List<Expression> innerErrors, List<Expression> outerErrors) {
+        boolean isInner = Relations.readsAny(condition, innerIds);
+        if (isInner && !Relations.readsOnly(condition, innerIds) && condition instanceof Call call) {
+            return new Call(
+                    call.function(),
+                    call.arguments().stream()
+                            .map(argument -> catchOperandErrors(argument, innerIds, innerErrors, outerErrors))
+                            .toList(),
+                    call.type());
+        }
+        (isInner ? innerErrors : outerErrors).add(ErrorCalls.createErrorOf(condition));
+        return ErrorCalls.createTry(condition);
+    }
+
+    private Expression joinErrorQueries(DeferredRelation deferred) {
+        return ErrorCalls.combineErrors(deferred.errorQueries().stream()
+                .map(query ->
+                        joinValue(createDecorrelator().decorrelateWithNewColumns(query.relation(), query.error())))
+                .toList());
+    }
+
+    /** @param original {@code match} with its errors, which are raised before the result is used, and so are not NULLs */
+    private Expression joinMatch(Subqueries.Match match, Subqueries.Match original) {
+        return Calls.createPredicate(
+                ScalarFunction.OR,
+                joinTrueMatches(match),
+                Calls.createPredicate(ScalarFunction.AND, joinUnknownMatches(match, original), Calls.UNKNOWN));
+    }
+
+    private Expression joinValue(Decorrelator.JoinInput input) {
         if (!input.relation().equals(Relation.Rows.SINGLE_ROW)) {
-            boolean alwaysMatches = input.conjuncts().isEmpty()
-                    && input.relation() instanceof Relation.Aggregate aggregate
-                    && aggregate.groups().isEmpty();
+            boolean alwaysMatches = input.conjuncts().isEmpty() && Relations.isGlobalAggregate(input.relation());
             addJoin(alwaysMatches ? JoinKind.INNER : JoinKind.LEFT, input.relation(), input.conjuncts(), null);
         }
         return input.outputs().getFirst();
@@ -359,14 +337,13 @@ final class RelationBuilder {
                 ScalarFunction.COALESCE, Calls.createConnective(ScalarFunction.OR, comparisons), Expression.FALSE);
     }
 
-    /** Returns whether the condition is NULL for some row; never NULL. The result is used only where {@code guard} holds. */
-    private Expression joinUnknownMatches(Subqueries.Match match, Expression guard) {
-        List<Expression> operands = match.operands().stream()
-                .map(operand -> Guards.removeGuard(joinSubqueries(operand), guard))
-                .toList();
+    /** Returns whether the condition is NULL for some row; never NULL. See {@link #joinMatch} for {@code original}. */
+    private Expression joinUnknownMatches(Subqueries.Match match, Subqueries.Match original) {
+        List<Expression> operands =
+                original.operands().stream().map(this::joinSubqueries).toList();
         ImmutableSet<Integer> nullableIndexes = IntStream.range(0, operands.size())
                 .filter(index -> Relations.isNullable(operands.get(index), relation)
-                        || Relations.isNullable(match.columns().get(index), match.relation()))
+                        || Relations.isNullable(match.columns().get(index), original.relation()))
                 .boxed()
                 .collect(ImmutableSet.toImmutableSet());
         if (nullableIndexes.isEmpty()) {
@@ -415,7 +392,8 @@ final class RelationBuilder {
 
     private void joinMatches(JoinKind kind, Relation subquery, Expression condition, @Nullable ColumnReference mark) {
         Expression joinedCondition = joinSubqueries(condition);
-        Decorrelator.JoinInput input = createDecorrelator().decorrelateMatches(subquery, joinedCondition);
+        Decorrelator.JoinInput input =
+                createDecorrelator().decorrelateMatches(redirectSharedSubplans(subquery), joinedCondition);
         addJoin(kind, input.relation(), input.conjuncts(), mark);
     }
 
@@ -425,7 +403,7 @@ final class RelationBuilder {
             extendRelation(new Relation.Join(kind, getRelation(), right, List.of()));
             return;
         }
-        Decorrelator.JoinInput input = createDecorrelator().decorrelateRows(right);
+        Decorrelator.JoinInput input = createDecorrelator().decorrelateRows(redirectSharedSubplans(right));
         addJoin(kind, input.relation(), input.conjuncts(), null);
     }
 
@@ -433,6 +411,11 @@ final class RelationBuilder {
         fixDomainSource();
         context.countNodes(Relations.countOperators(right));
         extendRelation(new Relation.Join(kind, getRelation(), right, conjuncts, mark));
+    }
+
+    /** Decorrelation gives a shared subplan a new identifier, so this must precede it. */
+    private Relation redirectSharedSubplans(Relation subquery) {
+        return context.errorDeferrer.redirectSharedSubplans(subquery);
     }
 
     private Decorrelator createDecorrelator() {
@@ -446,8 +429,6 @@ final class RelationBuilder {
             hasJoinedSubquery = true;
             extendRelation(context.allocator.makeRepeatable(getRelation()));
             domainSource = new DomainSource(relation);
-            guardSources.clear();
-            guardSources.add(relation);
         }
     }
 }

@@ -7,8 +7,6 @@ import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.ColumnReference;
 import io.mergepool.query.expression.Expressions;
 import io.mergepool.query.expression.ScalarFunction;
-import io.mergepool.sql.optimize.SubqueryGuard;
-import io.mergepool.sql.relation.Calls;
 import io.mergepool.sql.relation.ColumnAllocator;
 import io.mergepool.sql.relation.Relation;
 import io.mergepool.sql.relation.Relations;
@@ -69,17 +67,6 @@ final class Subqueries {
     @Nullable
     Subquery findSubquery(Expression expression) {
         return expression instanceof ColumnReference column ? subqueriesByPlaceholder.get(column) : null;
-    }
-
-    /** Returns whether the subquery of {@code placeholder} can fail for a row that does not use its value. */
-    boolean needsGuard(ColumnReference placeholder) {
-        return switch (requireNonNull(findSubquery(placeholder))) {
-            case Scalar scalar -> SubqueryGuard.needsGuard(scalar.relation(), scalar.value());
-            case Match match ->
-                SubqueryGuard.needsGuard(match.relation())
-                        || Calls.isPartial(match.condition())
-                        || !listPlaceholders(match.condition()).isEmpty();
-        };
     }
 
     boolean isEmpty() {

@@ -66,7 +66,7 @@ public final class Decorrelator {
     }
 
     /** Decorrelates a subquery of at most one row. After a LEFT join, the only output is {@code value}. */
-    public JoinInput decorrelateValue(Relation subquery, ColumnReference value) {
+    public JoinInput decorrelateValue(Relation subquery, Expression value) {
         JoinInput inlined = inlineComputations(subquery, value);
         if (!(inlined.relation() instanceof Relation.Aggregate aggregate)
                 || !aggregate.groups().isEmpty()
@@ -85,12 +85,31 @@ public final class Decorrelator {
                 emptyResults.applyToAll(inlined.outputs()));
     }
 
-    static boolean hasOneRow(Relation relation) {
-        return relation.equals(Relation.Rows.SINGLE_ROW)
-                || (relation instanceof Relation.Aggregate && Relations.hasAtMostOneRow(relation));
+    /** Like {@link #decorrelateValue}, but the result shows only new columns, so a part of {@code subquery} can be joined again. */
+    public JoinInput decorrelateWithNewColumns(Relation subquery, Expression value) {
+        JoinInput input = decorrelateValue(subquery, value);
+        List<ColumnReference> columns = input.relation().getColumns();
+        List<ColumnReference> newColumns = allocator.createColumns(columns);
+        Substitution renaming = new Substitution(columns, newColumns);
+        return columns.isEmpty()
+                ? input
+                : new JoinInput(
+                        Relations.renameColumns(input.relation(), columns, newColumns),
+                        renaming.applyToAll(input.conjuncts()),
+                        renaming.applyToAll(input.outputs()));
     }
 
-    static JoinInput inlineComputations(Relation relation, Expression output) {
+    /** Returns a scalar subquery without the last computations, if its only output can evaluate them after the join. */
+    public static JoinInput inlineScalar(Relation subquery, Expression value) {
+        JoinInput inlined = inlineComputations(subquery, value);
+        return hasOneRow(inlined.relation()) ? inlined : new JoinInput(subquery, List.of(), List.of(value));
+    }
+
+    private static boolean hasOneRow(Relation relation) {
+        return relation.equals(Relation.Rows.SINGLE_ROW) || Relations.isGlobalAggregate(relation);
+    }
+
+    private static JoinInput inlineComputations(Relation relation, Expression output) {
         if (relation instanceof Relation.Compute compute) {
             Substitution substitution = new Substitution(compute.results(), compute.expressions());
             if (substitution.isCheapFor(output)) {

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,23 +29,17 @@ final class DomainPushdown {
     private final Relation outerRelation;
     private final List<ColumnReference> outerColumns;
     private final Map<Integer, Expanded> expansionsBySharedId;
-    private final Predicate<Relation> needsDomain;
 
     /** The rows of a subquery for each value of the domain, which is in {@code domainColumns}. */
     record Expanded(Relation relation, List<ColumnReference> domainColumns) {}
 
-    /**
-     * @param expansionsBySharedId the shared subplans that have been expanded for this domain; receives further ones
-     * @param needsDomain whether a relation counts as correlated, so that it is evaluated for each value of the domain
-     */
+    /** @param expansionsBySharedId the shared subplans that have been expanded for this domain; receives further ones */
     DomainPushdown(
             ColumnAllocator allocator,
             Relation outerRelation,
             List<ColumnReference> outerColumns,
-            Map<Integer, Expanded> expansionsBySharedId,
-            Predicate<Relation> needsDomain) {
+            Map<Integer, Expanded> expansionsBySharedId) {
         this.expansionsBySharedId = expansionsBySharedId;
-        this.needsDomain = needsDomain;
         this.allocator = allocator;
         this.outerRelation = outerRelation;
         this.outerColumns = outerColumns;
@@ -219,10 +212,6 @@ final class DomainPushdown {
     }
 
     private boolean isCorrelated(Relation relation) {
-        return needsDomain.test(relation);
-    }
-
-    static boolean readsAny(Relation relation, List<ColumnReference> outerColumns) {
         return !Collections.disjoint(Relations.findOuterColumns(relation), outerColumns);
     }
 }

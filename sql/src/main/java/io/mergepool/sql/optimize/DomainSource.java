@@ -23,12 +23,16 @@ public final class DomainSource {
         return relation;
     }
 
+    /** Returns whether a subquery has been decorrelated with a domain from this source. */
+    public boolean isUsed() {
+        return !expansionsByOuterColumns.isEmpty();
+    }
+
     DomainPushdown createPushdown(ColumnAllocator allocator, List<ColumnReference> outerColumns) {
         return new DomainPushdown(
                 allocator,
                 relation,
                 outerColumns,
-                expansionsByOuterColumns.computeIfAbsent(outerColumns, _ -> new HashMap<>()),
-                input -> DomainPushdown.readsAny(input, outerColumns));
+                expansionsByOuterColumns.computeIfAbsent(outerColumns, _ -> new HashMap<>()));
     }
 }

@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /** Converts a relation to a {@link PlanNode}: drops unused columns and sorts, and replaces identifiers by indexes. */
 final class PlanEmitter {
@@ -296,7 +295,7 @@ final class PlanEmitter {
             return emitRelation(Relation.Rows.SINGLE_ROW, requiredIds, false);
         }
         BitSet inputIds = Relations.collectIds(aggregate.groups());
-        calls.forEach(call -> collectAggregateIds(call, inputIds));
+        calls.forEach(call -> inputIds.or(Relations.collectInputIds(call)));
         Emitted input = emitRelation(aggregate.input(), inputIds, false);
         return new Emitted(
                 new PlanNode.Aggregate(
@@ -314,17 +313,7 @@ final class PlanEmitter {
         }
         BitSet inputIds = addIds(requiredIds, window.partitionColumns());
         window.sortKeys().forEach(key -> inputIds.set(key.columnIndex()));
-        for (WindowCall call : calls) {
-            call.argumentIndexes().forEach(inputIds::set);
-            if (call.aggregate() != null) {
-                collectAggregateIds(call.aggregate(), inputIds);
-            }
-            for (FrameBound bound : List.of(call.start(), call.end())) {
-                if (bound instanceof FrameBound.Range range) {
-                    inputIds.set(range.columnIndex());
-                }
-            }
-        }
+        calls.forEach(call -> inputIds.or(Relations.collectInputIds(call)));
         Emitted input = emitExactly(window.input(), inputIds, window.sortKeys().isEmpty());
         return new Emitted(
                 new PlanNode.Window(
@@ -349,12 +338,6 @@ final class PlanEmitter {
             node = new PlanNode.Limit(node, order.offset(), order.rowLimit());
         }
         return new Emitted(node, input.columns());
-    }
-
-    private static void collectAggregateIds(AggregateCall call, BitSet columnIds) {
-        IntStream.of(call.argumentIndex(), call.filterIndex())
-                .filter(columnId -> columnId != AggregateCall.NO_COLUMN)
-                .forEach(columnIds::set);
     }
 
     private static BitSet addIds(BitSet columnIds, List<? extends Expression> expressions) {

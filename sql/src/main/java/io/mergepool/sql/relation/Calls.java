@@ -7,6 +7,7 @@ import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.Call;
 import io.mergepool.query.expression.Expression.Constant;
+import io.mergepool.query.expression.Expressions;
 import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.query.expression.ScalarFunctions;
 import io.mergepool.query.value.Casts;
@@ -120,7 +121,7 @@ public final class Calls {
      * rewrite must not evaluate it on the rows of a subquery that belong to no outer row.
      */
     public static boolean isPartial(Expression expression) {
-        if (!(expression instanceof Call call)) {
+        if (!(expression instanceof Call call) || Expressions.catchesErrors(call)) {
             return false;
         }
         Expression last = call.arguments().getLast();
@@ -131,7 +132,7 @@ public final class Calls {
                 last.type().kind() == TypeKind.VARCHAR
                         || last.type().kind() == TypeKind.DOUBLE
                         || call.type().kind() == TypeKind.INT;
-            case SINGLE_VALUE, EXACT_CAST, CHECKED_CAST, SQRT, LN, LOG10 -> true;
+            case SINGLE_VALUE, RAISE_IF, EXACT_CAST, CHECKED_CAST, SQRT, LN, LOG10 -> true;
             default -> false;
         };
         return isPartial || call.arguments().stream().anyMatch(Calls::isPartial);

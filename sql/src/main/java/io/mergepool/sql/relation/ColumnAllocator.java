@@ -3,14 +3,12 @@ package io.mergepool.sql.relation;
 import io.mergepool.format.ColumnType;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.ColumnReference;
-import java.util.BitSet;
 import java.util.List;
 
 /** Hands out the identifiers of one statement's columns and shared subplans. */
 public final class ColumnAllocator {
     private int columnCount;
     private int sharedCount;
-    private final BitSet namedQueryIds = new BitSet();
 
     public ColumnReference createColumn(ColumnType type) {
         return new ColumnReference(columnCount++, type);
@@ -26,16 +24,6 @@ public final class ColumnAllocator {
     /** Returns a relation with the rows of {@code relation}, which are the same in each of its occurrences in a plan. */
     public Relation makeRepeatable(Relation relation) {
         return Relations.isDeterministic(relation) ? relation : createShared(relation, relation.getColumns());
-    }
-
-    /** Like {@link #createShared} for a WITH query, whose uses may be in different subqueries. */
-    public Relation.Shared createNamedQuery(Relation input, List<ColumnReference> columns) {
-        namedQueryIds.set(sharedCount);
-        return createShared(input, columns);
-    }
-
-    public boolean isNamedQuery(Relation relation) {
-        return relation instanceof Relation.Shared shared && namedQueryIds.get(shared.sharedId());
     }
 
     public Relation.Shared createShared(Relation input, List<ColumnReference> columns) {

@@ -8,6 +8,7 @@ import io.mergepool.query.expression.Expression.ColumnReference;
 import io.mergepool.query.expression.Expression.Constant;
 import io.mergepool.query.expression.Expressions;
 import io.mergepool.query.expression.ScalarFunction;
+import io.mergepool.query.plan.AggregateCall;
 import io.mergepool.query.plan.JoinKind;
 import io.mergepool.query.plan.SortKey;
 import io.mergepool.query.plan.WindowCall;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Properties of relations, and constructors that several rewrites share. */
@@ -118,6 +120,59 @@ public final class Relations {
         };
     }
 
+    /** Returns {@code relation} with each input replaced by one that has the same columns. */
+    public static Relation mapInputs(Relation relation, UnaryOperator<Relation> mapper) {
+        return switch (relation) {
+            case Relation.Scan _, Relation.Rows _ -> relation;
+            case Relation.Filter filter -> new Relation.Filter(mapper.apply(filter.input()), filter.conjuncts());
+            case Relation.Compute compute ->
+                new Relation.Compute(mapper.apply(compute.input()), compute.expressions(), compute.results());
+            case Relation.Join join ->
+                new Relation.Join(
+                        join.kind(),
+                        mapper.apply(join.left()),
+                        mapper.apply(join.right()),
+                        join.conjuncts(),
+                        join.mark());
+            case Relation.Aggregate aggregate ->
+                new Relation.Aggregate(
+                        mapper.apply(aggregate.input()), aggregate.groups(), aggregate.calls(), aggregate.results());
+            case Relation.Window window ->
+                new Relation.Window(
+                        mapper.apply(window.input()),
+                        window.partitionColumns(),
+                        window.sortKeys(),
+                        window.calls(),
+                        window.results());
+            case Relation.Order order ->
+                new Relation.Order(mapper.apply(order.input()), order.sortKeys(), order.offset(), order.rowLimit());
+            case Relation.Union union ->
+                new Relation.Union(union.inputs().stream().map(mapper).toList(), union.inputColumns(), union.columns());
+            case Relation.Shared shared ->
+                new Relation.Shared(shared.sharedId(), mapper.apply(shared.input()), shared.columns());
+        };
+    }
+
+    /** Returns the columns that {@code call} reads, besides those of its window. */
+    public static BitSet collectInputIds(WindowCall call) {
+        BitSet inputIds = call.aggregate() == null ? new BitSet() : collectInputIds(call.aggregate());
+        call.argumentIndexes().forEach(inputIds::set);
+        for (FrameBound bound : List.of(call.start(), call.end())) {
+            if (bound instanceof FrameBound.Range range) {
+                inputIds.set(range.columnIndex());
+            }
+        }
+        return inputIds;
+    }
+
+    public static BitSet collectInputIds(AggregateCall call) {
+        BitSet inputIds = new BitSet();
+        IntStream.of(call.argumentIndex(), call.filterIndex())
+                .filter(columnId -> columnId != AggregateCall.NO_COLUMN)
+                .forEach(inputIds::set);
+        return inputIds;
+    }
+
     /** Returns the size of the tree, with a repeated subtree each time and 10 expression nodes as one operator. */
     public static int countOperators(Relation relation) {
         int operatorCount = 1
@@ -129,6 +184,14 @@ public final class Relations {
             operatorCount += countOperators(input);
         }
         return operatorCount;
+    }
+
+    /** Returns whether {@code relation} aggregates without groups, possibly under other column identifiers. */
+    public static boolean isGlobalAggregate(Relation relation) {
+        return relation instanceof Relation.Union union
+                ? union.inputs().size() == 1 && isGlobalAggregate(union.inputs().getFirst())
+                : relation instanceof Relation.Aggregate aggregate
+                        && aggregate.groups().isEmpty();
     }
 
     public static boolean hasAtMostOneRow(Relation relation) {
