@@ -34,6 +34,13 @@ public final class MergePlanner {
     /** From this fraction of the file bound on, runs are merged whatever that costs. */
     private static final double EAGER_FILE_FRACTION = 0.5;
 
+    /** For each this many shards of a node, the age limit of deltas grows by its configured value. See journal/lightly-written-shards.md. */
+    private static final int SHARDS_PER_DELTA_AGE = 50;
+    /** Below this size, the cost of a job is that of its requests. */
+    private static final long SMALL_JOB_BYTES = 1 << 20;
+    /** On a node with many shards, the threshold of such a job is up to this many times as high. */
+    private static final int MAX_SMALL_JOB_FACTOR = 4;
+
     private static final Duration PLANNING_INTERVAL = Duration.ofSeconds(1);
     /** Runs change only at an install, which plans at once. This interval serves the dead-row and idle triggers. */
     private static final Duration RUN_PLANNING_INTERVAL = Duration.ofSeconds(5);
@@ -270,7 +277,8 @@ public final class MergePlanner {
                 deltaMergeRowCount,
                 this::reachesDeltaThreshold,
                 flushNanosByDeltaName.values().stream()
-                        .anyMatch(nanos -> context.hasElapsed(nanos, configuration.maxDeltaAge())),
+                        .anyMatch(nanos -> context.hasElapsed(
+                                nanos, configuration.maxDeltaAge().multipliedBy(computeAgeFactor()))),
                 context.hasElapsed(shard.getApplier().getLastWriteNanos(), configuration.idleDuration()),
                 backlog.getFileFraction() >= EAGER_FILE_FRACTION,
                 deltaTargetSequence,
@@ -278,16 +286,21 @@ public final class MergePlanner {
     }
 
     /** Returns the size at which deltas are merged, as a fraction of their shard's equal share of the bound. */
-    static double computeDeltaThreshold(double backlogFraction, double tenantHeadroomFraction) {
+    static double computeDeltaThreshold(double backlogFraction, double tenantHeadroomFraction, int smallJobFactor) {
         return Math.max(
-                DELTA_SHARE_FRACTION * (1 - backlogFraction / EAGER_BACKLOG_FRACTION),
+                smallJobFactor * DELTA_SHARE_FRACTION * (1 - backlogFraction / EAGER_BACKLOG_FRACTION),
                 MIN_DELTA_SHARE_FRACTION * Math.min(1, tenantHeadroomFraction / LOW_HEADROOM_FRACTION));
+    }
+
+    private int computeAgeFactor() {
+        return Math.max(1, shard.getHostShardCount() / SHARDS_PER_DELTA_AGE);
     }
 
     private boolean reachesDeltaThreshold(List<FileMetadata> deltas) {
         long bytes = DeltaFile.sumExpandedBytes(deltas);
+        int factor = bytes < SMALL_JOB_BYTES ? Math.min(computeAgeFactor(), MAX_SMALL_JOB_FACTOR) : 1;
         double threshold =
-                computeDeltaThreshold(backlog.getFraction(), shard.getBacklog().getHeadroomFraction())
+                computeDeltaThreshold(backlog.getFraction(), shard.getBacklog().getHeadroomFraction(), factor)
                         / shard.getHostShardCount();
         return !shard.isLoaded()
                 || shard.getBacklog().isWriteWaitingForMerge()

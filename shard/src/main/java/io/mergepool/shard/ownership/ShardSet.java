@@ -289,6 +289,9 @@ public final class ShardSet {
     }
 
     private void flushOldShards() {
+        int unflushedShardCount = (int) orderedShards.stream()
+                .filter(shard -> shard.getFlusher().findOldestPosition().isPresent())
+                .count();
         List<FlushSchedule.Candidate<ShardFlusher>> candidates = new ArrayList<>();
         for (OwnedShard shard : orderedShards) {
             ShardFlusher flusher = shard.getFlusher();
@@ -296,7 +299,7 @@ public final class ShardSet {
                 flusher.findOldestPosition()
                         .ifPresent(position -> candidates.add(new FlushSchedule.Candidate<>(
                                 flusher,
-                                shard.getLog().computeRetentionFraction(position),
+                                shard.getLog().computeRetentionFraction(position, unflushedShardCount),
                                 flusher.getWaitingBytes())));
             }
         }

@@ -24,6 +24,9 @@ public record LogConfiguration(
 
     static final int TICKS_PER_LEADER_TIMEOUT = 5;
 
+    private static final int SHARDS_PER_RETAINED_AGE = 100;
+    private static final int MAX_RETAINED_AGE_FACTOR = 10;
+
     public LogConfiguration {
         checkArgument(putsPerSecond > 0, "Expected a positive PUT budget: putsPerSecond=%s", putsPerSecond);
         checkArgument(
@@ -53,6 +56,12 @@ public record LogConfiguration(
                 maxRetainedSlotCount,
                 maxRetainedBytes,
                 maxRetainedAge);
+    }
+
+    /** Returns {@link #maxRetainedAge}, or a multiple with which a node's rate of flushes does not grow with its shards. */
+    Duration computeRetainedAge(int unflushedShardCount) {
+        return maxRetainedAge.multipliedBy(
+                Math.clamp(unflushedShardCount / SHARDS_PER_RETAINED_AGE, 1, MAX_RETAINED_AGE_FACTOR));
     }
 
     Duration getTickInterval() {

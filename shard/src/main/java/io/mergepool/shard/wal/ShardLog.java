@@ -435,7 +435,7 @@ public final class ShardLog {
     }
 
     /** Returns the age of a delivery as a fraction of the nearest retention limit. Above 1, it must be flushed. */
-    public double computeRetentionFraction(LogPosition position) {
-        return follower.computeRetentionFraction(position);
+    public double computeRetentionFraction(LogPosition position, int unflushedShardCount) {
+        return follower.computeRetentionFraction(position, unflushedShardCount);
     }
 }

@@ -122,12 +122,13 @@ final class StreamFollower {
         return storeRefusal.isEmpty() ? Optional.empty() : Optional.of(storeRefusal);
     }
 
-    double computeRetentionFraction(LogPosition position) {
+    /** @param unflushedShardCount the node's shards with unflushed rows */
+    double computeRetentionFraction(LogPosition position, int unflushedShardCount) {
         return Doubles.max(
                 (double) (committedEndSlot - position.firstSlot()) / configuration.maxRetainedSlotCount(),
                 (double) (byteOffset - position.byteOffset()) / configuration.maxRetainedBytes(),
                 (double) (context.loop.getNanoTime() - position.arrivalNanos())
-                        / configuration.maxRetainedAge().toNanos());
+                        / configuration.computeRetainedAge(unflushedShardCount).toNanos());
     }
 
     void handleTick() {

@@ -8,10 +8,10 @@ import org.junit.jupiter.api.Test;
 final class MergePlannerTest {
     @Test
     void tinyDeltasTakeNoSlotNearTheBoundUnlessTheirTenantIsRefused() {
-        double thresholdNearBound = computeDeltaThreshold(0.9, 0.09);
+        double thresholdNearBound = computeDeltaThreshold(0.9, 0.09, 1);
 
-        assertThat(thresholdNearBound).isPositive().isLessThan(computeDeltaThreshold(0, 0.9));
-        assertThat(computeDeltaThreshold(0.9, 0.01)).isPositive().isLessThan(thresholdNearBound);
-        assertThat(computeDeltaThreshold(0.9, 0)).isZero();
+        assertThat(thresholdNearBound).isPositive().isLessThan(computeDeltaThreshold(0, 0.9, 1));
+        assertThat(computeDeltaThreshold(0.9, 0.01, 1)).isPositive().isLessThan(thresholdNearBound);
+        assertThat(computeDeltaThreshold(0.9, 0, 1)).isZero();
     }
 }
