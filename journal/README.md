@@ -47,6 +47,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [Staggered merges of key ranges](staggered-merges.md)
 - [A takeover reserve that follows the load](takeover-reserve.md)
 - [Overlapping short merges](merge-overlap.md)
+- [Lightly written shards](lightly-written-shards.md)
 - [Fair shares: what decides who waits](fair-share.md)
 - [One fair share for a tenant of several groups](region-share.md)
 - [Preemption by checkpoint, or short jobs](preemption.md)

@@ -7,6 +7,12 @@ import org.junit.jupiter.api.Test;
 
 final class MergePlannerTest {
     @Test
+    void smallJobsWaitLongerOnlyWhileTheBacklogIsLow() {
+        assertThat(computeDeltaThreshold(0.2, 0.8, 4)).isEqualTo(4 * computeDeltaThreshold(0.2, 0.8, 1));
+        assertThat(computeDeltaThreshold(0.7, 0.3, 4)).isEqualTo(computeDeltaThreshold(0.7, 0.3, 1));
+    }
+
+    @Test
     void tinyDeltasTakeNoSlotNearTheBoundUnlessTheirTenantIsRefused() {
         double thresholdNearBound = computeDeltaThreshold(0.9, 0.09, 1);
 
