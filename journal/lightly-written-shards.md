@@ -11,7 +11,7 @@ machine, and both runs missed the p99 limits. No answer was wrong.
 | | 0.3.0, 240 s | With the change, 1,020 s |
 |---|---|---|
 | Requests, dollars a node-month, after the first minute | 4,302 | 1,607 to 2,261 by 240 s phase |
-| Jobs a second | About 19 | 3.7 from 540 s on |
+| Jobs a second | 17, from 60 s on | 3.6, from 525 to 945 s |
 | Node CPU-seconds per million rows, with the drain | 637 | 387 |
 | Peak backlog, rows | 299,668 | 788,939 |
 
