@@ -44,10 +44,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 
 - [The merge kernel](merge-kernel.md)
 - [Merge policy](merge-policy.md)
-- [Staggered merges of key ranges](staggered-merges.md)
-- [A takeover reserve that follows the load](takeover-reserve.md)
 - [Overlapping short merges](merge-overlap.md)
-- [Lightly written shards](lightly-written-shards.md)
 - [Fair shares: what decides who waits](fair-share.md)
 - [One fair share for a tenant of several groups](region-share.md)
 - [Preemption by checkpoint, or short jobs](preemption.md)
@@ -64,7 +61,6 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [One columnar query engine](query-engine.md)
 - [Joins and aggregations on several nodes](distributed-joins.md)
 - [Lookups and short scans on the network threads](short-queries.md)
-- [Errors of conditional subqueries as values](deferred-errors.md)
 - [A DECIMAL column without a declared scale](decimal-without-scale.md)
 - [Flight SQL on gRPC stubs, with stateless handles](sql-protocol.md)
 - [The PostgreSQL protocol](postgres-protocol.md)
