@@ -27,6 +27,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [Fencing a node that resumes](node-fencing.md)
 - [Shortening a storage node's failure and return](node-failover.md)
 - [Retries of store requests](store-retries.md)
+- [A takeover reserve that follows the load](takeover-reserve.md)
 
 ## Storage and files
 
@@ -54,6 +55,8 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [The scheduler at ten times the design scale](scheduler-scale.md)
 - [Pool-related work on a node, and stored bytes](pool-work-on-nodes.md)
 - [Reservations and usage in the bucket](pool-records.md)
+- [Staggered merges of key ranges](staggered-merges.md)
+- [Lightly written shards](lightly-written-shards.md)
 
 ## SQL and clients
 
@@ -67,6 +70,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [A JDBC driver that is exact or throws](jdbc-driver.md)
 - [The client and `load`](client-and-load.md)
 - [Local cluster and command start-up](local-cluster.md)
+- [Errors of conditional subqueries as values](deferred-errors.md)
 
 ## A node's CPU and memory
 
