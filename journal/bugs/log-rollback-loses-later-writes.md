@@ -12,4 +12,4 @@ Found by an independent model tester.
 
 **Cost.** One integer in each owner append, and one map lookup for each fetched position. For each change of leader: one call to each member, and one manifest read before the first write to each shard of a dead owner.
 
-**Test.** `LogRollbackTest`.
+**Test.** `LogRollbackTest`. Its `acknowledgesNoWriteBelowPositionOfPausedOwner` is an expected failure.

@@ -13,6 +13,7 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.store.StoredMessages;
 import io.mergepool.testsupport.DetectsRemoval;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Function;
@@ -126,10 +127,11 @@ class LogRollbackTest {
                 .isTrue();
     }
 
-    @DetectsRemoval(SafetyRule.NEW_LEADER_QUERIES_MEMBER_POSITIONS)
-    void acknowledgesNoWriteBelowPositionOfOwnerThatHasNotFoundNewLeader() {
+    /** Leaves an owner whose position is beyond the end of the log and is in no manifest, and returns it. */
+    private SimulatedNode rollBackLogUnderUnflushedOwner() {
         simulator.waitForResult(firstLeader.host.releaseShard(SHARD));
         script.acquireOnNewNode("second");
+        SimulatedNode owner = script.owner;
         SimulatedNode successor = script.startNode("third");
         Map<String, byte[]> earlierObjects = copyLog();
         // The owner can neither flush nor read the stream's record.
@@ -140,6 +142,21 @@ class LogRollbackTest {
         writeRows();
         restoreLog(earlierObjects);
         script.owner = successor;
+        return owner;
+    }
+
+    @DetectsRemoval(SafetyRule.NEW_LEADER_QUERIES_MEMBER_POSITIONS)
+    void acknowledgesNoWriteBelowPositionOfOwnerThatHasNotFoundNewLeader() {
+        rollBackLogUnderUnflushedOwner();
+        script.createShard(OTHER_SHARD, "tenant");
+
+        assertWriteIsRefused();
+    }
+
+    @Test
+    @ExpectedFailure("A new leader cannot learn the position of an owner that does not answer and has not flushed")
+    void acknowledgesNoWriteBelowPositionOfPausedOwner() {
+        rollBackLogUnderUnflushedOwner().process.pause(false);
         script.createShard(OTHER_SHARD, "tenant");
 
         assertWriteIsRefused();
