@@ -1,0 +1,11 @@
+# The commit log on separate machines
+
+## Questions
+
+The commit log had run only on one machine, where no test can cut the power and 48 nodes do not fit.
+
+1. Does `tools/promise-check` pass with power loss and partitions? On a busy machine it failed only its gap limits, with one
+   unexplained write gap of 11 s, 28 s after an outage of all servers. Smallest cluster: one machine for each of the 11 servers of
+   `local_run.py`, and one for the clients.
+2. Does one tenant hold 40,000 rows/s a node on 48 nodes, and survive the loss of its log leader? All its writes now pass
+   through one leader, whose capacity is unknown. Smallest cluster: that of [the earlier runs](large-groups.md).
