@@ -10,6 +10,7 @@ import io.mergepool.common.MergepoolException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /** The envelope of stored metadata: a format version byte, a protobuf message, and the big-endian CRC32C of both. */
@@ -27,11 +28,20 @@ public final class StoredMessages {
     private StoredMessages() {}
 
     public static byte[] encodeMessage(MessageLite message) {
-        int messageBytes = message.getSerializedSize();
+        return encodeMessages(List.of(message));
+    }
+
+    /** Concatenates {@code messages} in one envelope, which decodes as the single message that has the fields of all. */
+    public static byte[] encodeMessages(List<MessageLite> messages) {
+        int messageBytes =
+                messages.stream().mapToInt(MessageLite::getSerializedSize).sum();
         byte[] body = new byte[messageBytes + ENVELOPE_BYTES];
         body[0] = FORMAT_VERSION;
         try {
-            message.writeTo(CodedOutputStream.newInstance(body, 1, messageBytes));
+            CodedOutputStream output = CodedOutputStream.newInstance(body, 1, messageBytes);
+            for (MessageLite message : messages) {
+                message.writeTo(output);
+            }
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }

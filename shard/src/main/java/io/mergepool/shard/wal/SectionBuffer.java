@@ -1,13 +1,12 @@
 package io.mergepool.shard.wal;
 
-import io.mergepool.protocol.LogSection;
 import java.util.Collection;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** The committed sections of one shard that a leader holds in memory for its owner. */
 final class SectionBuffer {
-    private final NavigableMap<Long, LogSection> sectionsBySlot = new TreeMap<>();
+    private final NavigableMap<Long, EncodedSection> sectionsBySlot = new TreeMap<>();
     /** Every section from this slot on is here. */
     private long liveStartSlot;
     // So is every section of this range, which was read from the store.
@@ -25,13 +24,13 @@ final class SectionBuffer {
         return missingSlot >= liveStartSlot ? Long.MAX_VALUE : missingSlot;
     }
 
-    Collection<LogSection> getSections(long startSlot, long endSlot) {
+    Collection<EncodedSection> getSections(long startSlot, long endSlot) {
         return sectionsBySlot.subMap(startSlot, endSlot).values();
     }
 
-    void addSection(LogSection section) {
-        if (sectionsBySlot.putIfAbsent(section.getSlot(), section) == null) {
-            sizeBytes += section.getSerializedSize();
+    void addSection(EncodedSection section) {
+        if (sectionsBySlot.putIfAbsent(section.slot(), section) == null) {
+            sizeBytes += section.bytes().size();
         }
     }
 
@@ -45,7 +44,7 @@ final class SectionBuffer {
 
     void discardSections(long endSlot) {
         while (!sectionsBySlot.isEmpty() && sectionsBySlot.firstKey() < endSlot) {
-            sizeBytes -= sectionsBySlot.pollFirstEntry().getValue().getSerializedSize();
+            sizeBytes -= sectionsBySlot.pollFirstEntry().getValue().bytes().size();
         }
         liveStartSlot = Math.max(liveStartSlot, endSlot);
         loadedStartSlot = Math.max(loadedStartSlot, endSlot);

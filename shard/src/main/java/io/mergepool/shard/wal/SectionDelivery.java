@@ -1,7 +1,6 @@
 package io.mergepool.shard.wal;
 
 import com.google.common.collect.Maps;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
@@ -59,10 +58,10 @@ final class SectionDelivery {
         shards.values().forEach(shard -> shard.sections.discardSections(shard.endSlot));
     }
 
-    void addCommittedSlot(LogSlot slot) {
+    void addCommittedSlot(List<EncodedSection> sections) {
         committedEndSlot++;
-        for (LogSection section : slot.getSectionsList()) {
-            StreamShard shard = shards.get(section.getShard());
+        for (EncodedSection section : sections) {
+            StreamShard shard = shards.get(section.shard());
             if (shard != null) {
                 shard.sections.addSection(section);
             }
@@ -119,13 +118,13 @@ final class SectionDelivery {
                     .ifPresent(message -> response.putSlotErrors(response.getEndSlotsCount(), message));
         }
         long sizeBytes = 0;
-        for (LogSection section : shard.sections.getSections(Math.min(startSlot, endSlot), endSlot)) {
+        for (EncodedSection section : shard.sections.getSections(Math.min(startSlot, endSlot), endSlot)) {
             if (sizeBytes >= maxBytes) {
-                endSlot = section.getSlot();
+                endSlot = section.slot();
                 break;
             }
-            response.addSections(section);
-            sizeBytes += section.getSerializedSize();
+            response.addSections(section.bytes());
+            sizeBytes += section.bytes().size();
         }
         response.addEndSlots(endSlot);
         return sizeBytes;
@@ -239,20 +238,11 @@ final class SectionDelivery {
                 StreamShard shard = missing.getKey();
                 LogSection section = sections.get(shard.id);
                 if (section != null) {
-                    shard.sections.addSection(copySection(section));
+                    shard.sections.addSection(new EncodedSection(shard.id, slot, section.toByteString(), false));
                 }
                 shard.sections.markLoaded(slot);
                 missing.setValue(slot + 1);
             }
-        }
-    }
-
-    /** Returns a section that shares no array with the message that it was part of. */
-    private static LogSection copySection(LogSection section) {
-        try {
-            return LogSection.parseFrom(section.toByteArray());
-        } catch (InvalidProtocolBufferException error) {
-            throw new IllegalStateException("Cannot copy the section of slot " + section.getSlot(), error);
         }
     }
 }

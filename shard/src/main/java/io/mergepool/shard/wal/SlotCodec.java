@@ -3,8 +3,10 @@ package io.mergepool.shard.wal;
 import io.mergepool.protocol.LogSection;
 import io.mergepool.protocol.LogSlot;
 import io.mergepool.protocol.SectionRange;
+import io.mergepool.protocol.SerializedSections;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.store.StoredMessages;
+import java.util.List;
 
 /**
  * The stored form of a slot. Consecutive shards whose only entry is the same table edit share one {@link SectionRange}, so the
@@ -13,21 +15,24 @@ import io.mergepool.store.StoredMessages;
 public final class SlotCodec {
     private SlotCodec() {}
 
-    static byte[] encodeSlot(LogSlot slot) {
-        LogSlot.Builder stored = slot.toBuilder().clearSections();
+    /** @param stored the slot's content besides its sections */
+    static byte[] encodeSlot(LogSlot.Builder stored, List<EncodedSection> sections) {
+        SerializedSections.Builder otherSections = SerializedSections.newBuilder();
         SectionRange.Builder range = null;
-        for (LogSection section : slot.getSectionsList()) {
-            if (section.getEntriesCount() != 1 || !ShardLog.isTableEdit(section.getEntries(0))) {
-                stored.addSections(section);
+        for (EncodedSection section : sections) {
+            if (!section.isTableEdit()) {
+                otherSections.addSections(section.bytes());
                 continue;
             }
-            LogSection edit = section.toBuilder().clearVolume().build();
+            LogSection edit = EncodedSection.parseSection(section.bytes()).toBuilder()
+                    .clearVolume()
+                    .build();
             if (range == null || !edit.equals(createSection(range.getFirstSection(), range.getShardCount()))) {
                 range = stored.addSectionRangesBuilder().setFirstSection(edit);
             }
             range.setShardCount(range.getShardCount() + 1);
         }
-        return StoredMessages.encodeMessage(stored.build());
+        return StoredMessages.encodeMessages(List.of(otherSections.build(), stored.build()));
     }
 
     /** Returns the slot with its ranges expanded into sections. Throws CORRUPT_DATA if {@code body} is damaged. */

@@ -7,7 +7,6 @@ import io.mergepool.protocol.CatalogChange;
 import io.mergepool.protocol.CommitRecord;
 import io.mergepool.protocol.LogCheckpoint;
 import io.mergepool.protocol.LogEntry;
-import io.mergepool.protocol.LogSection;
 import io.mergepool.protocol.LogSlot;
 import io.mergepool.protocol.RecentRequests;
 import io.mergepool.protocol.ShardId;
@@ -22,7 +21,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,12 +32,17 @@ import org.slf4j.LoggerFactory;
 final class SlotPipeline {
     private static final class Slot {
         final long number;
-        final Map<ShardId, LogSection.Builder> sections = new LinkedHashMap<>();
+        /** Sealing the slot moves them to {@link #sections}. */
+        final Map<ShardId, EncodedSection.Builder> openSections = new LinkedHashMap<>();
+
+        final List<EncodedSection> sections = new ArrayList<>();
         final List<CommitRecord> records = new ArrayList<>();
         final List<CatalogChange> catalogChanges = new ArrayList<>();
         final List<RecentRequests> recentRequests = new ArrayList<>();
         final List<Runnable> commitHandlers = new ArrayList<>();
+        /** Without the sections. */
         LogSlot content = LogSlot.getDefaultInstance();
+
         long sizeBytes;
         long rowCount;
         boolean mayUseReserve = true;
@@ -54,7 +58,7 @@ final class SlotPipeline {
         }
 
         boolean isEmpty() {
-            return sections.isEmpty() && records.isEmpty() && catalogChanges.isEmpty();
+            return openSections.isEmpty() && records.isEmpty() && catalogChanges.isEmpty();
         }
     }
 
@@ -83,7 +87,7 @@ final class SlotPipeline {
     private final Map<ShardId, StreamShard> shards;
     private final DeduplicationIndex index;
     private final LeaderCatalog catalog;
-    private final Consumer<LogSlot> commitListener;
+    private final BiConsumer<LogSlot, List<EncodedSection>> commitListener;
     private final SlotBudget budget;
     private final SlotUploader uploader;
     private final Deque<Slot> unsentSlots = new ArrayDeque<>();
@@ -109,7 +113,7 @@ final class SlotPipeline {
             DeduplicationIndex index,
             LeaderCatalog catalog,
             long firstSlot,
-            Consumer<LogSlot> commitListener) {
+            BiConsumer<LogSlot, List<EncodedSection>> commitListener) {
         this.term = term;
         this.shards = shards;
         this.index = index;
@@ -196,7 +200,9 @@ final class SlotPipeline {
 
     /** Call {@link #runAfterCommit} after the last entry of a request. */
     void addEntry(ShardId shard, LogEntry entry) {
-        openSlot.sections.computeIfAbsent(shard, _ -> LogSection.newBuilder()).addEntries(entry);
+        openSlot.openSections
+                .computeIfAbsent(shard, _ -> new EncodedSection.Builder())
+                .addEntry(entry);
         long sizeBytes = entry.getRows().size() + entry.getSchema().getSerializedSize() + ENTRY_OVERHEAD_BYTES;
         addBytes(sizeBytes, mayUseReserve(entry));
         openSlot.rowCount += entry.getRowCount();
@@ -365,9 +371,9 @@ final class SlotPipeline {
                 .addAllRecords(slot.records)
                 .addAllCatalogChanges(slot.catalogChanges)
                 .addAllRecentRequests(slot.recentRequests);
-        slot.sections.forEach((id, section) -> content.addSections(section.setShard(id)
-                .setSlot(slot.number)
-                .setVolume(requireNonNull(shards.get(id)).getVolume())));
+        slot.openSections.forEach((id, section) -> slot.sections.add(section.buildSection(
+                id, slot.number, requireNonNull(shards.get(id)).getVolume())));
+        slot.openSections.clear();
         if (slot.rowCount > 0 || term.findRefusal().isEmpty()) {
             addCredits(content);
         }
@@ -403,8 +409,8 @@ final class SlotPipeline {
     }
 
     private void sendSlot(Slot slot) {
-        byte[] body = SlotCodec.encodeSlot(
-                slot.content.toBuilder().setCommittedEndSlot(committedEndSlot).build());
+        byte[] body =
+                SlotCodec.encodeSlot(slot.content.toBuilder().setCommittedEndSlot(committedEndSlot), slot.sections);
         slot.encodedBytes = body.length;
         sentSlots.add(slot);
         double load = SlotBudget.computeLoad(body.length, slot.rowCount, slot.commitHandlers.size());
@@ -446,7 +452,7 @@ final class SlotPipeline {
                 SafetyRule.TRIMMING_WAITS_FOR_CHECKPOINT.isEnforced()
                         ? slot.neededSlot
                         : findNeededSlot().orElse(slot.number));
-        commitListener.accept(slot.content);
+        commitListener.accept(slot.content, slot.sections);
         slot.commitHandlers.forEach(Runnable::run);
     }
 }

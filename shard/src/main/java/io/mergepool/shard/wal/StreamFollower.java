@@ -1,6 +1,7 @@
 package io.mergepool.shard.wal;
 
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Doubles;
 import io.mergepool.common.ErrorCode;
@@ -238,7 +239,8 @@ final class StreamFollower {
         leaderStoredBytes = response.getStoredBytes();
         storeRefusal = response.getStoreRefusal();
 
-        ListMultimap<ShardId, LogSection> sections = Multimaps.index(response.getSectionsList(), LogSection::getShard);
+        ListMultimap<ShardId, LogSection> sections = Multimaps.index(
+                Lists.transform(response.getSectionsList(), EncodedSection::parseSection), LogSection::getShard);
         for (int index = 0; index < shardFetches.size(); index++) {
             ShardFetch fetch = shardFetches.get(index);
             ShardLog shard = fetch.shard();

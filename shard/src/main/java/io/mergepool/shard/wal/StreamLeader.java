@@ -143,11 +143,12 @@ final class StreamLeader {
         IndexCheckpointer indexCheckpointer = recovered.indexCheckpointer();
         DeduplicationIndex index = indexCheckpointer.getIndex();
         LeaderCatalog catalog = recovered.catalog();
-        SlotPipeline pipeline = new SlotPipeline(term, shards, index, catalog, recovered.endSlot(), slot -> {
-            catalog.handleCommittedSlot(slot);
-            delivery.addCommittedSlot(slot);
-            indexCheckpointer.handleCommittedSlot(slot);
-        });
+        SlotPipeline pipeline =
+                new SlotPipeline(term, shards, index, catalog, recovered.endSlot(), (slot, sections) -> {
+                    catalog.handleCommittedSlot(slot);
+                    delivery.addCommittedSlot(sections);
+                    indexCheckpointer.handleCommittedSlot(slot);
+                });
         CommitAdmission commits = new CommitAdmission(
                 term,
                 shards,
@@ -191,8 +192,8 @@ final class StreamLeader {
             parts.delivery().handleTick();
             parts.trimmer().handleTick();
             parts.indexCheckpointer().handleTick();
-            // A slot in flight is in memory both as entries and encoded.
-            memory.setBytes(2 * parts.pipeline().getUncommittedBytes()
+            // A slot in flight is in memory as requests, as sections and as the object's body.
+            memory.setBytes(3 * parts.pipeline().getUncommittedBytes()
                     + parts.commits().getMemoryBytes()
                     + parts.delivery().computeBufferedBytes()
                     + parts.indexCheckpointer().getIndex().estimateMemoryBytes());
