@@ -9,3 +9,5 @@ The commit log had run only on one machine, where no test can cut the power and 
    `local_run.py`, and one for the clients.
 2. Does one tenant hold 40,000 rows/s a node on 48 nodes, and survive the loss of its log leader? All its writes now pass
    through one leader, whose capacity is unknown. Smallest cluster: that of [the earlier runs](large-groups.md).
+3. Are the answers of a node with 300M rows right, through a takeover? The node, its blob servers and the generator's reference copy
+   do not fit on one shared machine. Smallest cluster: one machine for each process.
