@@ -89,6 +89,29 @@ class DecimalDigitsTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            INSERT INTO rates (id, rate) VALUES (1, 1.23456789012345678E+18) => 1234567890123456780
+            INSERT INTO rates (id, rate) VALUES (1, -1.2345678901234568E+18) => -1234567890123456800
+            INSERT INTO rates (id, rate) SELECT 1, 1.23456789012345678E+18 => 1234567890123456780
+            INSERT INTO rates (id, rate) SELECT 1, 1.2345678901234568E+18::BIGINT => 1234567890123456800
+            UPDATE rates SET rate = rate * 12345.123456789012345678 * 1E+2 => 1234512.3456789012345678
+            UPDATE rates SET rate = coalesce(CASE WHEN id = 1 THEN 12345.1234567890123456 / 1E+2 END, 0) => 123.451234567890123456
+            UPDATE rates SET rate = 2 WHERE id + 1000000000000000000 = 1E+18 => 1
+            UPDATE rates SET rate = 2 WHERE id + 1000000000000000000 NOT IN (1E+18, 2E+18) => 2
+            """)
+    void exponentLiteralKeepsDigits(String sql, String expectedRate) throws Exception {
+        server.queryRows(sql);
+
+        assertThat(queryDecimal("SELECT rate FROM rates")).isEqualByComparingTo(expectedRate);
+    }
+
+    @Test
+    void exponentLiteralIsDoubleElsewhere() throws Exception {
+        assertThat(server.queryText("SELECT id * 1e0 / 0, id * 1e30 * 1e30, 1e-300, x < 1e-2 FROM inputs WHERE id = 1"))
+                .isEqualTo("Infinity|1.0000000000000001E60|1.0E-300|true");
+    }
+
     @Test
     void keyIsNotRounded() {
         assertThatThrownBy(() -> server.queryRows("INSERT INTO rates (id, rate) VALUES (1.0000000000000000001, 2)"))

@@ -79,6 +79,17 @@ public final class SqlValues {
         };
     }
 
+    /** Returns whether {@code value} is a decimal that no DECIMAL type holds. */
+    public static boolean isOversized(@Nullable Object value) {
+        return value instanceof BigDecimal decimal
+                && countDigits(decimal) > ColumnType.MAX_PRECISION
+                && countDigits(decimal.stripTrailingZeros()) > ColumnType.MAX_PRECISION;
+    }
+
+    public static long countDigits(BigDecimal decimal) {
+        return Math.max((long) decimal.precision() - Math.min(0, decimal.scale()), decimal.scale());
+    }
+
     public static Instant toInstant(Object value) {
         return value instanceof LocalDate date ? date.atStartOfDay().toInstant(ZoneOffset.UTC) : (Instant) value;
     }

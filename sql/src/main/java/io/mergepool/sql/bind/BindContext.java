@@ -13,6 +13,7 @@ import io.mergepool.query.expression.Expression.Constant;
 import io.mergepool.query.expression.Expressions;
 import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.value.SqlErrors;
+import io.mergepool.query.value.SqlValues;
 import io.mergepool.sql.optimize.ErrorDeferrer;
 import io.mergepool.sql.optimize.Optimizer;
 import io.mergepool.sql.optimize.Simplifier;
@@ -105,7 +106,7 @@ final class BindContext {
                         || value instanceof String
                         || value instanceof Double
                         || value instanceof Float
-                        || TypeRules.isOversized(value)
+                        || SqlValues.isOversized(value)
                 ? new Operand.Untyped(value, index)
                 : Operand.of(TypeRules.createLiteral(value));
     }

@@ -126,7 +126,7 @@ final class Coercions {
             return TypeRules.createLiteral(integer);
         }
         BigDecimal number = SqlValues.parseDecimal(text);
-        return TypeRules.isOversized(number)
+        return SqlValues.isOversized(number)
                 ? readOversizedNumber(number, type, usage)
                 : TypeRules.createLiteral(number);
     }
@@ -145,7 +145,7 @@ final class Coercions {
         }
         BigDecimal midpoint =
                 number.setScale(type.scale(), RoundingMode.FLOOR).add(BigDecimal.valueOf(5, type.scale() + 1));
-        if (TypeRules.isOversized(midpoint)) {
+        if (SqlValues.isOversized(midpoint)) {
             throw TypeRules.createOversizedError(number);
         }
         return TypeRules.createLiteral(midpoint);
@@ -160,7 +160,7 @@ final class Coercions {
                             .formatted(Casts.formatValue(number), type));
         }
         BigDecimal decimal = SqlValues.toDecimal(number).stripTrailingZeros();
-        return TypeRules.createLiteral(TypeRules.isOversized(decimal) ? number : decimal);
+        return TypeRules.createLiteral(SqlValues.isOversized(decimal) ? number : decimal);
     }
 
     /** Resolves each untyped operand by the common type of the others, or by {@code defaultType} if all are untyped. */

@@ -5,6 +5,7 @@ import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 import com.google.common.collect.Lists;
 import io.mergepool.common.ErrorReason;
 import io.mergepool.common.Identifiers;
+import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.expression.Expression;
@@ -13,7 +14,9 @@ import io.mergepool.query.expression.Expression.ColumnReference;
 import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.query.expression.TimeField;
 import io.mergepool.query.plan.AggregateCall;
+import io.mergepool.query.value.Casts;
 import io.mergepool.query.value.SqlErrors;
+import io.mergepool.query.value.SqlValues;
 import io.mergepool.sql.parse.ExpressionSyntax;
 import io.mergepool.sql.parse.QuerySyntax;
 import io.mergepool.sql.relation.Calls;
@@ -43,6 +46,8 @@ final class ExpressionBinder {
     private final IdentityHashMap<ExpressionSyntax, Operand> operandsBySyntax = new IdentityHashMap<>(1);
 
     private int nodeDepth;
+    /** Whether the next node is a part of the arithmetic whose result is assigned to an exact column. */
+    private boolean isExactValue;
 
     ExpressionBinder(BindContext context, Scope scope) {
         this(context, scope, false);
@@ -71,13 +76,30 @@ final class ExpressionBinder {
         return operands;
     }
 
+    /** A literal with an exponent is compared exactly with an exact number. */
+    private List<Operand> bindOperands(ExpressionSyntax.Operation operation) {
+        List<Operand> operands = bindOperands(operation.operands());
+        ScalarFunction operator = operation.operator();
+        if ((operator.isComparison() || operator == ScalarFunction.IN || operator == ScalarFunction.IS_NOT_DISTINCT)
+                && operands.stream().anyMatch(Operand::isExactNumeric)) {
+            for (int index = 0; index < operands.size(); index++) {
+                if (operation.operands().get(index) instanceof ExpressionSyntax.Literal literal
+                        && literal.value() instanceof Double) {
+                    operands.set(index, convertNode(ExponentLiterals.convertLiteral(literal)));
+                }
+            }
+        }
+        return operands;
+    }
+
     Operand bindOperand(ExpressionSyntax syntax) {
         return context.bindNested(() -> bindNode(syntax));
     }
 
     /** Binds a value for a column. Its literals do not count toward the limit on nodes, for the sake of large INSERTs. */
-    Operand bindAssignedValue(ExpressionSyntax syntax) {
-        return switch (syntax) {
+    Operand bindAssignedValue(ExpressionSyntax syntax, Column column) {
+        isExactValue = Casts.isExactNumeric(column.type());
+        Operand value = switch (syntax) {
             case ExpressionSyntax.ColumnName name
             when name.parts().size() == 1
                     && Identifiers.isSameName(name.parts().getFirst(), "DEFAULT")
@@ -87,11 +109,16 @@ final class ExpressionBinder {
                 bindCast(bindNode(cast.operand()), cast.type());
             default -> bindNode(syntax);
         };
+        isExactValue = false;
+        return value;
     }
 
     private Operand bindNode(ExpressionSyntax syntax) {
         nodeDepth++;
-        Operand operand = convertNode(syntax);
+        boolean isExactNode = isExactValue;
+        isExactValue = isExactNode && ExponentLiterals.preservesExactness(syntax);
+        Operand operand = convertNode(isExactNode ? ExponentLiterals.convertLiteral(syntax) : syntax);
+        isExactValue = isExactNode;
         if (--nodeDepth == 0 && !operandsBySyntax.isEmpty()) {
             operandsBySyntax.clear();
         }
@@ -111,7 +138,7 @@ final class ExpressionBinder {
     private Operand convertNode(ExpressionSyntax syntax) {
         return switch (syntax) {
             case ExpressionSyntax.Literal(Object value) ->
-                TypeRules.isOversized(value)
+                SqlValues.isOversized(value)
                         ? new Operand.Untyped(value, Operand.NO_PARAMETER)
                         : Operand.of(TypeRules.createLiteral(value));
             case ExpressionSyntax.UntypedLiteral literal ->
@@ -120,14 +147,19 @@ final class ExpressionBinder {
             case ExpressionSyntax.ColumnName name -> bindName(name);
             case ExpressionSyntax.Wildcard _ ->
                 throw createInvalidArgument("'*' can only be a whole item of a select list");
-            case ExpressionSyntax.Operation operation ->
-                bindOperation(operation.operator(), bindOperands(operation.operands()));
+            case ExpressionSyntax.Operation operation -> bindOperation(operation.operator(), bindOperands(operation));
             case ExpressionSyntax.RowConstructor row -> new Operand.Row(bindOperands(row.elements()));
             case ExpressionSyntax.Cast cast
             when cast.operand() instanceof ExpressionSyntax.Operation division
                     && division.operator() == ScalarFunction.DIVIDE ->
                 bindQuotientCast(bindOperands(division.operands()), cast.type());
-            case ExpressionSyntax.Cast cast -> bindCast(bindOperand(cast.operand()), cast.type());
+            case ExpressionSyntax.Cast(ExpressionSyntax operand, ColumnType type) ->
+                bindCast(
+                        bindOperand(
+                                type == null || Casts.isExactNumeric(type)
+                                        ? ExponentLiterals.convertLiteral(operand)
+                                        : operand),
+                        type);
             case ExpressionSyntax.Interval interval -> bindInterval(bindOperand(interval.amount()), interval.unit());
             case ExpressionSyntax.FunctionCall call
             when call.window() != null || AggregateBinder.isAggregate(call.name()) ->

@@ -176,8 +176,8 @@ final class MutationBinder {
 
         Map<Integer, Expression> assignments = new TreeMap<>();
         for (int columnIndex : columnIndexes) {
-            Operand value = expressions.bindAssignedValue(syntax.values().get(assignments.size()));
             Column column = table.schema().columns().get(columnIndex);
+            Operand value = expressions.bindAssignedValue(syntax.values().get(assignments.size()), column);
             // Simplifying could remove a subquery that another row of parameters needs.
             assignments.put(
                     columnIndex,

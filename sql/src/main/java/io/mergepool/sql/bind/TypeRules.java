@@ -18,7 +18,6 @@ import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The types of literals and results. Where 38 digits cannot hold both parts of a DECIMAL, it keeps its fraction. */
 final class TypeRules {
@@ -46,17 +45,6 @@ final class TypeRules {
 
     private TypeRules() {}
 
-    /** Returns whether {@code value} is a decimal that no DECIMAL type holds. */
-    static boolean isOversized(@Nullable Object value) {
-        return value instanceof BigDecimal decimal
-                && countDigits(decimal) > ColumnType.MAX_PRECISION
-                && countDigits(decimal.stripTrailingZeros()) > ColumnType.MAX_PRECISION;
-    }
-
-    private static long countDigits(BigDecimal decimal) {
-        return Math.max((long) decimal.precision() - Math.min(0, decimal.scale()), decimal.scale());
-    }
-
     static MergepoolException createOversizedError(BigDecimal number) {
         return createInvalidArgument(
                 "The number %s has more than the limit of %d digits; CAST it to a DECIMAL or to DOUBLE"
@@ -66,13 +54,13 @@ final class TypeRules {
     /** Returns one of {@link SqlValues} as a constant of the narrowest type that holds it, or throws if none does. */
     static Constant createLiteral(Object value) {
         if (value instanceof BigDecimal decimal) {
-            if (isOversized(decimal)) {
+            if (SqlValues.isOversized(decimal)) {
                 throw createOversizedError(decimal);
             }
             BigDecimal digits =
-                    countDigits(decimal) > ColumnType.MAX_PRECISION ? decimal.stripTrailingZeros() : decimal;
+                    SqlValues.countDigits(decimal) > ColumnType.MAX_PRECISION ? decimal.stripTrailingZeros() : decimal;
             BigDecimal plain = digits.setScale(Math.max(0, digits.scale()), RoundingMode.UNNECESSARY);
-            return new Constant(plain, ColumnType.createDecimal((int) countDigits(plain), plain.scale()));
+            return new Constant(plain, ColumnType.createDecimal((int) SqlValues.countDigits(plain), plain.scale()));
         }
         return new Constant(
                 value,

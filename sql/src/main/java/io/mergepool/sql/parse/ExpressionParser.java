@@ -316,15 +316,20 @@ final class ExpressionParser {
                 : new ExpressionSyntax.ColumnName(parts, token.start());
     }
 
-    /** A number with an exponent is a DOUBLE. */
+    /** A number with an exponent is a DOUBLE, unless that would lose digits which a DECIMAL keeps. */
     private static ExpressionSyntax parseNumber(String text) {
         Long integer = Longs.tryParse(text);
         if (integer != null) {
             return new ExpressionSyntax.Literal(integer);
         }
         BigDecimal decimal = SqlValues.parseDecimal(text);
-        boolean isDouble = CharMatcher.anyOf("eE").matchesAnyOf(text);
-        return new ExpressionSyntax.Literal(isDouble ? Casts.castValue(text, ColumnType.DOUBLE) : decimal);
+        if (CharMatcher.anyOf("eE").matchesNoneOf(text)) {
+            return new ExpressionSyntax.Literal(decimal);
+        }
+        Double number = (Double) Casts.castValue(text, ColumnType.DOUBLE);
+        boolean isDouble =
+                SqlValues.isOversized(decimal) || BigDecimal.valueOf(number).compareTo(decimal) == 0;
+        return new ExpressionSyntax.Literal(isDouble ? number : decimal);
     }
 
     /** Parses a subquery or a list of expressions, in parentheses. */
