@@ -16,7 +16,7 @@ public final class KeySearchSchedule {
     private static final Logger LOGGER = LoggerFactory.getLogger(KeySearchSchedule.class);
 
     /** Fewer writes wait for MAX_DELAY. */
-    private static final int MIN_WRITE_COUNT = 16_384;
+    private static final int MIN_WRITE_COUNT = 49_152;
 
     private static final Duration MAX_DELAY = Duration.ofSeconds(1);
 

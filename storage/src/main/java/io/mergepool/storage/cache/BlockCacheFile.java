@@ -225,7 +225,8 @@ final class BlockCacheFile implements CachedFile {
                 && blockFile.tryReadDirectly(slot, start, target, offset, length)) {
             return true;
         }
-        if (length > BlockFile.PAGE_BYTES) {
+        // A block that this process has written is still in memory, unless the cache exceeds it.
+        if (length > BlockFile.PAGE_BYTES && (BlockTable.isUnverified(entry) || writer.pageCachePolicy.prefetchesScans())) {
             blockFile.prefetchSlot(slot);
         }
         return tryReadMapping(slot, start, target, offset, length);

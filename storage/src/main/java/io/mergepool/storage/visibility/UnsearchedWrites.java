@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UnsearchedWrites {
     /** One search covers at most this range of sequences, which bounds its memory. */
-    private static final int MAX_SEARCH_SEQUENCE_COUNT = 1 << 15;
+    private static final int MAX_SEARCH_SEQUENCE_COUNT = 1 << 17;
 
     private static final long[] NO_SEQUENCES = new long[0];
 
