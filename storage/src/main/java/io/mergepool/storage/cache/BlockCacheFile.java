@@ -226,7 +226,8 @@ final class BlockCacheFile implements CachedFile {
             return true;
         }
         // A block that this process has written is still in memory, unless the cache exceeds it.
-        if (length > BlockFile.PAGE_BYTES && (BlockTable.isUnverified(entry) || writer.pageCachePolicy.prefetchesScans())) {
+        if (length > BlockFile.PAGE_BYTES
+                && (BlockTable.isUnverified(entry) || writer.pageCachePolicy.prefetchesScans())) {
             blockFile.prefetchSlot(slot);
         }
         return tryReadMapping(slot, start, target, offset, length);

@@ -1,6 +1,7 @@
 package io.mergepool.storage.cache;
 
 import com.google.common.hash.HashCode;
+import com.sun.management.OperatingSystemMXBean;
 import io.mergepool.format.RangeBatch;
 import io.mergepool.format.encoding.Bytes;
 import io.mergepool.format.key.Keys;
@@ -13,6 +14,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -22,6 +24,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Executors;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -55,6 +58,11 @@ final class BlockFile implements AutoCloseable {
 
     private static final long MAX_MAPPED_BYTES = 8L << 40;
 
+    /** Linux starts its writeback when a tenth of the available memory is dirty, which several nodes may share. */
+    private static final double MAX_DIRTY_MEMORY_FRACTION = 0.02;
+
+    private static final long MAX_DIRTY_BYTES = 4L << 30;
+
     // Linux and macOS use the same values.
     private static final int MADV_RANDOM = 1;
     private static final int MADV_WILLNEED = 3;
@@ -68,6 +76,9 @@ final class BlockFile implements AutoCloseable {
     private final FileChannel blocks;
     private final FileChannel descriptors;
     private final FileStore fileStore;
+
+    /** Null except on Linux. */
+    private final @Nullable PacedWriteback writeback;
 
     /** Null if the file system has no direct I/O. */
     private final @Nullable DirectBlockChannel directChannel;
@@ -85,6 +96,7 @@ final class BlockFile implements AutoCloseable {
         }
         blocks = openChannel(directory.resolve("blocks"));
         directChannel = openDirectChannel(directory.resolve("blocks"));
+        writeback = SlotSyncer.IS_SUPPORTED ? createWriteback(directory.resolve("blocks")) : null;
         long mappedBytes = Math.min(maxBytes, Math.min(fileStore.getTotalSpace(), MAX_MAPPED_BYTES)) & -BLOCK_BYTES;
         long sizeBytes = Math.min(blocks.size(), mappedBytes);
         mapping = blocks.map(FileChannel.MapMode.READ_ONLY, 0, mappedBytes, Arena.ofAuto());
@@ -92,6 +104,18 @@ final class BlockFile implements AutoCloseable {
         truncateSlots(countBlocks(sizeBytes));
         // Otherwise each page fault of a key lookup reads the device's whole readahead window.
         adviseKernel(mapping, MADV_RANDOM);
+    }
+
+    private static PacedWriteback createWriteback(Path path) {
+        long memoryBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return new PacedWriteback(
+                countBlocks(Math.min(MAX_DIRTY_BYTES, (long) (MAX_DIRTY_MEMORY_FRACTION * (double) memoryBytes))),
+                slots -> SlotSyncer.syncSlots(path, slots),
+                Executors.newCachedThreadPool(Thread.ofPlatform()
+                        .name("block-cache-writeback")
+                        .daemon()
+                        .factory()));
     }
 
     private static FileChannel openChannel(Path path) throws IOException {
@@ -212,6 +236,9 @@ final class BlockFile implements AutoCloseable {
             directChannel.writeBytes(paddedData, getOffset(firstSlot));
         } else {
             writeFully(blocks, paddedData, getOffset(firstSlot));
+            if (writeback != null) {
+                writeback.addDirtySlots(firstSlot, firstSlot + slotDescriptors.size());
+            }
         }
         ByteBuffer encoded = ByteBuffer.allocate(slotDescriptors.size() * DESCRIPTOR_BYTES);
         for (Descriptor descriptor : slotDescriptors) {

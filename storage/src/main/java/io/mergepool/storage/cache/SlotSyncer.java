@@ -1,0 +1,58 @@
+package io.mergepool.storage.cache;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Writes slots to the disk with Linux's sync_file_range, which unlike fsync flushes neither the journal nor the disk's cache. */
+final class SlotSyncer {
+    static final boolean IS_SUPPORTED = System.getProperty("os.name").equals("Linux");
+
+    private static final int O_RDONLY = 0;
+    private static final int SYNC_FILE_RANGE_WRITE = 2;
+    private static final int SYNC_FILE_RANGE_WAIT_AFTER = 4;
+
+    private static final class Libc {
+        static final MethodHandle OPEN = findFunction(
+                "open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT), Linker.Option.firstVariadicArg(2));
+        static final MethodHandle CLOSE = findFunction("close", FunctionDescriptor.ofVoid(JAVA_INT));
+        static final MethodHandle SYNC_FILE_RANGE =
+                findFunction("sync_file_range", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+
+        @SuppressWarnings("restricted")
+        private static MethodHandle findFunction(String name, FunctionDescriptor descriptor, Linker.Option... options) {
+            return Linker.nativeLinker()
+                    .downcallHandle(Linker.nativeLinker().defaultLookup().findOrThrow(name), descriptor, options);
+        }
+    }
+
+    private SlotSyncer() {}
+
+    /** Blocks. After an error of a system call the slots stay dirty, and the kernel writes them later. */
+    static void syncSlots(Path file, RangeSet<Integer> slots) {
+        try (Arena arena = Arena.ofConfined()) {
+            int descriptor = (int) Libc.OPEN.invokeExact(arena.allocateFrom(file.toString()), O_RDONLY);
+            for (int flags : List.of(SYNC_FILE_RANGE_WRITE, SYNC_FILE_RANGE_WAIT_AFTER)) {
+                for (Range<Integer> range : slots.asRanges()) {
+                    Libc.SYNC_FILE_RANGE.invokeExact(
+                            descriptor,
+                            BlockFile.getOffset(range.lowerEndpoint()),
+                            BlockFile.getOffset(range.upperEndpoint() - range.lowerEndpoint()),
+                            flags);
+                }
+            }
+            Libc.CLOSE.invokeExact(descriptor);
+        } catch (Throwable error) {
+            throw new IllegalStateException("Cannot call sync_file_range: file=" + file, error);
+        }
+    }
+}
