@@ -132,8 +132,8 @@ public final class PreparedInstall implements AutoCloseable {
         return RowWindow.listSetBits(bits, selection);
     }
 
-    /** Hides the output rows whose input rows were hidden since the last call. After a failure it can be repeated. */
-    void applyChanges() {
+    /** Hides the output rows whose input rows were hidden since the last call. After a failure it can be repeated. Does nothing once the install is finished. */
+    synchronized void applyChanges() {
         while (changeLogPosition.next != null) {
             ColumnBuilder keys = new ColumnBuilder(true, 0);
             ChangeLogPosition endPosition = collectKeys(keys);
@@ -201,7 +201,7 @@ public final class PreparedInstall implements AutoCloseable {
     }
 
     /** Returns false if the install was finished before. */
-    private boolean finishInstall() {
+    private synchronized boolean finishInstall() {
         // A caller that keeps this object must not keep every later change log entry alive.
         changeLogPosition = new ChangeLogPosition();
         if (isFinished.getAndSet(true)) {

@@ -247,18 +247,29 @@ public final class ShardTable implements AutoCloseable {
         try (ShardSnapshot snapshot = acquireSnapshot()) {
             PreparedInstall install = new PreparedInstall(snapshot, inputs, outputFiles);
             PageLoader.preloadPages(install.inputFiles, outputFiles);
-            // Each pass is shorter than the last. commitInstall handles the rest, while the shard's reads wait.
-            for (int pass = 0; pass < CATCH_UP_PASS_COUNT; pass++) {
-                try (ShardSnapshot latest = acquireSnapshot()) {
-                    latest.searchWrites();
-                }
-                install.applyChanges();
-            }
+            applyNewWrites(install);
             install.retainChangeLog(pins);
             return install;
         } catch (RuntimeException e) {
             outputFiles.forEach(BaseFile::close);
             throw e;
+        }
+    }
+
+    private void applyNewWrites(PreparedInstall install) {
+        try (ShardSnapshot latest = acquireSnapshot()) {
+            latest.searchWrites();
+        }
+        install.applyChanges();
+    }
+
+    /**
+     * Applies the writes since the preparation to {@code install}, which {@link #commitInstall} would otherwise do while the
+     * shard's reads wait. Blocks. Each pass is shorter than the last.
+     */
+    public void catchUpInstall(PreparedInstall install) {
+        for (int pass = 0; pass < CATCH_UP_PASS_COUNT; pass++) {
+            applyNewWrites(install);
         }
     }
 

@@ -127,7 +127,14 @@ public final class ModelShard implements AutoCloseable {
     }
 
     void commitMerge(Merge merge, PreparedInstall install) {
+        if (merge.inputs.size() % 2 == 0) {
+            table.catchUpInstall(install);
+        }
         table.commitInstall(install);
+        if (merge.inputs.size() % 3 == 0) {
+            // A table edit may commit an install before its catch-up has run.
+            table.catchUpInstall(install);
+        }
         liveFiles.removeAll(merge.inputs);
         liveFiles.addAll(merge.outputs);
     }

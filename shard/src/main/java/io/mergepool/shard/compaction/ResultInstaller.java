@@ -206,14 +206,21 @@ final class ResultInstaller {
         job.times.swapEndNanos = context.loop.getNanoTime();
         countInstall(job);
         context.handleResult(
-                CompletableFuture.runAsync(requireNonNull(job.commitInstall), shard::executeSerially),
+                CompletableFuture.runAsync(
+                                () -> shard.getTable().catchUpInstall(prepared), context.environment.background())
+                        // The commit repeats the work, and reports a lasting error.
+                        .exceptionally(_ -> null)
+                        .thenRunAsync(requireNonNull(job.commitInstall), shard::executeSerially),
                 _ -> {
                     jobs.getRowTracer().recordInstall(job);
                     finishInstall(job);
                 },
                 error -> {
                     prepared.close();
-                    shard.handleTableError(error);
+                    // Otherwise the shard's release may have closed the table meanwhile.
+                    if (jobs.hasJob(job)) {
+                        shard.handleTableError(error);
+                    }
                 });
     }
 }
