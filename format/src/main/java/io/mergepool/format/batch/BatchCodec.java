@@ -23,6 +23,11 @@ public final class BatchCodec {
     static final int DICTIONARY_BYTES = 2;
     static final int HAS_NULLS = 0x80;
 
+    // The packing of a column's string bytes.
+    static final int RAW_PACKING = 0;
+    static final int ASCII_PACKING = 1;
+    static final int UUID_PACKING = 2;
+
     /** Above the largest write, whose output would otherwise be copied as it grows. */
     private static final int MAX_INITIAL_OUTPUT_BYTES = 65 << 20;
 

@@ -5,6 +5,7 @@ import io.mergepool.format.encoding.BitPacking;
 import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.encoding.Bytes;
 import io.mergepool.format.encoding.BytesDictionary;
+import io.mergepool.format.encoding.UuidPacking;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
@@ -240,7 +241,12 @@ final class BatchEncoder {
         }
         writeLongs(count, output);
         output.writeVarint(totalLength);
-        output.writeByte(0);
+        if (count > 0
+                && totalLength == (long) UuidPacking.TEXT_BYTES * count
+                && tryWriteUuids(column, codes, indexes, count, output)) {
+            return;
+        }
+        output.writeByte(BatchCodec.RAW_PACKING);
         byte[] target = output.reserve(Math.toIntExact(totalLength));
         int start = output.getSize();
         int position = start;
@@ -250,6 +256,24 @@ final class BatchEncoder {
             position += (int) values[index];
         }
         output.setSize(position);
-        target[start - 1] = (byte) (AsciiPacking.packTail(output, start) ? 1 : 0);
+        target[start - 1] =
+                (byte) (AsciiPacking.packTail(output, start) ? BatchCodec.ASCII_PACKING : BatchCodec.RAW_PACKING);
+    }
+
+    /** Appends nothing unless every entry is a UUID. The entries' lengths are in {@link #values}. */
+    private boolean tryWriteUuids(
+            BytesVector column, int @Nullable [] codes, int[] indexes, int count, ByteOutput output) {
+        byte[] target = output.reserve(1 + count * UuidPacking.PACKED_BYTES);
+        int position = output.getSize();
+        target[position++] = BatchCodec.UUID_PACKING;
+        for (int index = 0; index < count; index++, position += UuidPacking.PACKED_BYTES) {
+            int entry = codes == null ? indexes[index] : codes[indexes[index]];
+            if (values[index] != UuidPacking.TEXT_BYTES
+                    || !UuidPacking.tryPack(column.data(), column.offsets()[entry], target, position)) {
+                return false;
+            }
+        }
+        output.setSize(position);
+        return true;
     }
 }

@@ -9,6 +9,7 @@ import io.mergepool.format.encoding.ByteInput;
 import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.encoding.Prefetcher;
 import io.mergepool.format.encoding.Presence;
+import io.mergepool.format.encoding.UuidPacking;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnBuffer;
 import io.mergepool.format.vector.ColumnVector;
@@ -42,7 +43,7 @@ public final class EncodedBatch {
     /** A frame of reference. */
     private record PackedLongs(int count, long min, int bitWidth, int offset) {}
 
-    private record Strings(PackedLongs lengths, int offset, int totalLength, boolean isAscii) {}
+    private record Strings(PackedLongs lengths, int offset, int totalLength, int packing) {}
 
     /** @param values the values or codes of the rows that are not NULL, or null for strings without codes */
     private record EncodedColumn(
@@ -107,9 +108,19 @@ public final class EncodedBatch {
     private static Strings locateStrings(ByteInput input, int count) {
         PackedLongs lengths = locateLongs(input, count);
         int totalLength = input.readCount(Integer.MAX_VALUE);
-        boolean isAscii = input.readByte() != 0;
-        int offset = input.consume(isAscii ? AsciiPacking.getPackedLength(totalLength) : totalLength);
-        return new Strings(lengths, offset, totalLength, isAscii);
+        int packing = input.readByte();
+        checkFormat(packing <= BatchCodec.UUID_PACKING, "string packing", packing);
+        checkFormat(
+                packing != BatchCodec.UUID_PACKING || totalLength == (long) UuidPacking.TEXT_BYTES * count,
+                "total length of UUIDs",
+                totalLength);
+        int offset = input.consume(
+                switch (packing) {
+                    case BatchCodec.ASCII_PACKING -> AsciiPacking.getPackedLength(totalLength);
+                    case BatchCodec.UUID_PACKING -> (long) UuidPacking.PACKED_BYTES * count;
+                    default -> totalLength;
+                });
+        return new Strings(lengths, offset, totalLength, packing);
     }
 
     public int getRowCount() {
@@ -374,10 +385,12 @@ public final class EncodedBatch {
     }
 
     private void copyBytes(Strings strings, byte[] target, int start) {
-        if (strings.isAscii) {
-            AsciiPacking.unpack(data, strings.offset, target, start, strings.totalLength);
-        } else {
-            System.arraycopy(data, strings.offset, target, start, strings.totalLength);
+        switch (strings.packing) {
+            case BatchCodec.ASCII_PACKING ->
+                AsciiPacking.unpack(data, strings.offset, target, start, strings.totalLength);
+            case BatchCodec.UUID_PACKING ->
+                UuidPacking.unpack(data, strings.offset, target, start, strings.lengths.count);
+            default -> System.arraycopy(data, strings.offset, target, start, strings.totalLength);
         }
     }
 
