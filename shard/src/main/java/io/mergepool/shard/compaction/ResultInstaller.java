@@ -199,6 +199,8 @@ final class ResultInstaller {
         LOGGER.debug("Installed {}", jobs.describeJob(job));
         jobs.removeJob(job);
         shard.getCollector().addCandidates(KeyRanges.getNames(job.inputs));
+        // An attempt's pins can delay the deletion, but only open snapshots still read the cached copies.
+        context.environment.fileCache().discardFiles(KeyRanges.getNames(job.inputs));
         jobs.getPlanner().planMerges();
     }
 
