@@ -25,7 +25,12 @@ record EncodedSection(ShardId shard, long slot, ByteString bytes, boolean isTabl
         /** Room for the fields besides the entries. */
         private static final int HEADER_BYTES = 64;
 
-        private final ByteOutput output = new ByteOutput(0);
+        /** A larger buffer is not kept for the next section. Nor is one of many times the size of its last. */
+        private static final int MAX_REUSED_BYTES = 256 << 10;
+
+        private static final int MAX_REUSED_CAPACITY_RATIO = 8;
+
+        private ByteOutput output = new ByteOutput(0);
         private boolean isTableEdit;
 
         void addEntry(LogEntry entry) {
@@ -42,7 +47,7 @@ record EncodedSection(ShardId shard, long slot, ByteString bytes, boolean isTabl
             output.setSize(offset + sizeBytes);
         }
 
-        /** Call it once, after the last entry. */
+        /** Call it after the last entry. The builder is then empty, and its buffer need not grow again for a similar section. */
         EncodedSection buildSection(ShardId shard, long slot, LogVolume volume) {
             // A parser accepts a message's fields in any order.
             byte[] header = LogSection.newBuilder()
@@ -54,10 +59,13 @@ record EncodedSection(ShardId shard, long slot, ByteString bytes, boolean isTabl
             output.writeBytes(header, 0, header.length);
             byte[] data = output.getData();
             int sizeBytes = output.getSize();
+            boolean isReused = data.length <= Math.min(MAX_REUSED_BYTES, (long) MAX_REUSED_CAPACITY_RATIO * sizeBytes);
             // Only sizeBytes counts toward the leader's memory, so an array with much unused capacity is not kept.
-            ByteString bytes = data.length - sizeBytes > sizeBytes / 16
+            ByteString bytes = isReused || data.length - sizeBytes > sizeBytes / 16
                     ? ByteString.copyFrom(data, 0, sizeBytes)
                     : UnsafeByteOperations.unsafeWrap(data, 0, sizeBytes);
+            output = isReused ? output : new ByteOutput(0);
+            output.setSize(0);
             return new EncodedSection(shard, slot, bytes, isTableEdit);
         }
     }

@@ -1,6 +1,7 @@
 package io.mergepool.shard.wal;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.CatalogChange;
@@ -15,6 +16,7 @@ import io.mergepool.store.TransferClass;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,6 +94,9 @@ final class SlotPipeline {
     private final SlotUploader uploader;
     private final Deque<Slot> unsentSlots = new ArrayDeque<>();
     private final Deque<Slot> sentSlots = new ArrayDeque<>();
+    /** Those of the last sealed slot that the open one does not use yet. */
+    private Map<ShardId, EncodedSection.Builder> idleBuilders = new HashMap<>();
+
     private Slot openSlot;
     private boolean isSealScheduled;
     private long uncommittedBytes;
@@ -201,7 +206,8 @@ final class SlotPipeline {
     /** Call {@link #runAfterCommit} after the last entry of a request. */
     void addEntry(ShardId shard, LogEntry entry) {
         openSlot.openSections
-                .computeIfAbsent(shard, _ -> new EncodedSection.Builder())
+                .computeIfAbsent(
+                        shard, _ -> requireNonNullElseGet(idleBuilders.remove(shard), EncodedSection.Builder::new))
                 .addEntry(entry);
         long sizeBytes = entry.getRows().size() + entry.getSchema().getSerializedSize() + ENTRY_OVERHEAD_BYTES;
         addBytes(sizeBytes, mayUseReserve(entry));
@@ -373,6 +379,7 @@ final class SlotPipeline {
                 .addAllRecentRequests(slot.recentRequests);
         slot.openSections.forEach((id, section) -> slot.sections.add(section.buildSection(
                 id, slot.number, requireNonNull(shards.get(id)).getVolume())));
+        idleBuilders = new HashMap<>(slot.openSections);
         slot.openSections.clear();
         if (slot.rowCount > 0 || term.findRefusal().isEmpty()) {
             addCredits(content);
