@@ -8,6 +8,7 @@ import io.mergepool.common.BearerTokens;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.ProducerPool;
 import io.mergepool.common.TlsSettings;
 import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.CompactRequest;

@@ -1,6 +1,6 @@
 package io.mergepool.node.catalog;
 
-import io.mergepool.frontend.statement.ProducerPool;
+import io.mergepool.common.ProducerPool;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.CatalogEdit;
 import io.mergepool.protocol.CatalogTenant;

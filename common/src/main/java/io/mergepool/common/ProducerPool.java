@@ -1,23 +1,34 @@
-package io.mergepool.frontend.statement;
+package io.mergepool.common;
 
 import io.mergepool.protocol.RequestId;
 import java.util.Deque;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Function;
 
 /**
- * Supplies request ids for writes that arrive without one, so that the node can repeat them safely. Producers are reused,
- * because a rising batch number is the cheapest for a shard to check. Thread-safe.
+ * Supplies request ids for writes that have none, so that they can be repeated safely. Each producer has one request outstanding,
+ * and is reused because the deduplication index stores an entry for each producer. Thread-safe.
  */
 public final class ProducerPool {
     private final Deque<RequestId> unusedIds = new ConcurrentLinkedDeque<>();
+
+    /** Runs {@code request} with an unused id. */
+    public <T> T runWithRequestId(Function<RequestId, T> request) {
+        RequestId requestId = acquireRequestId();
+        try {
+            return request.apply(requestId);
+        } finally {
+            releaseRequestId(requestId);
+        }
+    }
 
     public RequestId acquireRequestId() {
         RequestId requestId = unusedIds.pollFirst();
         return requestId != null
                 ? requestId
                 : RequestId.newBuilder()
-                        .setProducerId("node-" + UUID.randomUUID())
+                        .setProducerId(UUID.randomUUID().toString())
                         .setBatchNumber(1)
                         .build();
     }
