@@ -353,12 +353,14 @@ final class RandomScenario {
 
     /** Returns whether the shard is dropped or fully merged. */
     private boolean requestFullCompaction(ReferenceShard shard) {
+        if (!shard.isDropRequested() && retainsTombstones(shard.id)) {
+            return false;
+        }
+        // The owner acts on the stored manifest only once it has the response to its swap.
+        simulator.advanceTime(POLL_INTERVAL);
         List<SimulatedNode> owners = cluster.findClaimants(shard.id);
         if (shard.isDropRequested() || owners.size() != 1) {
             return shard.isDropped();
-        }
-        if (retainsTombstones(shard.id)) {
-            return false;
         }
         CompletableFuture<ShardCompaction> progress =
                 owners.getFirst().host.requestCompaction(shard.id, true, OptionalLong.empty());
