@@ -92,12 +92,19 @@ final class BlindWriter {
             // repeat.
             return CompletableFuture.completedFuture(request.getRecord().getOutcome());
         }
+        cluster.lastStreamIndexesByRecord.put(request.getRecord(), streamIndex);
         return host.commitRecord(streamIndex, request, _ -> {
                     if (cluster.simulator.loop.getNanoTime() >= deadlineNanos) {
                         throw new MergepoolException(ErrorCode.UNAVAILABLE, "The write timed out: timeout=" + timeout);
                     }
                 })
                 .thenApply(outcome -> {
+                    if (cluster.lastStreamIndexesByRecord.getOrDefault(request.getRecord(), streamIndex)
+                            != streamIndex) {
+                        // The new stream does not know this record, and could log the repeat after the client's next
+                        // write.
+                        throw new MergepoolException(ErrorCode.UNAVAILABLE, "A repeat was sent to another stream");
+                    }
                     cluster.streamIndexesByRecord.putIfAbsent(request.getRecord(), streamIndex);
                     return outcome;
                 });

@@ -51,6 +51,9 @@ final class SimulatedCluster {
     /** For each acknowledged blind write, the stream that first acknowledged it. */
     final Map<CommitRecord, Integer> streamIndexesByRecord = new HashMap<>();
 
+    /** The stream of each record's latest attempt. */
+    final Map<CommitRecord, Integer> lastStreamIndexesByRecord = new HashMap<>();
+
     private final Function<String, ShardHostConfiguration> configurationFactory;
     private final Map<String, SimulatedNode> nodesByName = new TreeMap<>();
     private final Map<String, SimulatedExecutor> executorsByName = new TreeMap<>();

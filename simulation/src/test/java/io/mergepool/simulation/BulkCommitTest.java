@@ -404,6 +404,21 @@ class BulkCommitTest {
         verifyRows();
     }
 
+    /** After UNAVAILABLE the statement would not be evaluated again, and its priority would delay others until it expires. */
+    @Test
+    void reportsConflictOfBeginRecordAfterLostResponse() {
+        SimulatedNode coordinator = script.startNode("coordinator");
+        simulator.waitForResult(
+                coordinator.writer.commitRows(Map.of(SHARD, BatchCodec.encode(script.createUpserts(1, 1))), null));
+        Bulk bulk = new Bulk(coordinator).takeSnapshot(BlindWriteRule.REFUSE).stageUpserts(2, 1);
+        commitFeed(script.createUpserts(7, 1));
+
+        script.cluster.network.blockLink("first", "coordinator");
+        simulator.loop.schedule(Duration.ofMillis(100), script.cluster.network::unblockAllLinks);
+
+        assertConflict(bulk::sortRows);
+    }
+
     @DetectsRemoval(SafetyRule.BULK_COMMIT_NEEDS_OPEN_BEGIN_RECORD)
     void refusesCommitRecordAfterAbortRecord() {
         commitFeed(script.createUpserts(1, 1));

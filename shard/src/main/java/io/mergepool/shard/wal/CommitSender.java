@@ -102,13 +102,19 @@ public final class CommitSender {
             }
             scheduleRetry(error, Optional.of(refusal.getUnavailableShard()).filter(_ -> refusal.hasUnavailableShard()));
         } else if ((error.getReason() == ErrorReason.CONFLICT || error.getReason() == ErrorReason.STALE_CATALOG)
-                && request.getCommit().getRecord().hasRequest()
+                && (request.getCommit().getRecord().hasRequest() || isBeginRecord())
                 && !request.getCommit().hasCatalogEdit()) {
-            // The record is no repeat, and a call that is still in flight meets the same refusal.
+            // The record changes no row or is no repeat, and a call that is still in flight meets the same refusal.
             result.completeExceptionally(error);
         } else {
             failCommit(error);
         }
+    }
+
+    private boolean isBeginRecord() {
+        return request.getCommit().getWritesList().stream()
+                .flatMap(write -> write.getBatchesList().stream())
+                .anyMatch(batch -> batch.getBulk().hasBegin());
     }
 
     private void scheduleRetry(MergepoolException cause, Optional<ShardId> unavailableShard) {
