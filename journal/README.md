@@ -19,6 +19,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [ALTER TABLE without rewriting files](schema-changes.md)
 - [Dropping partitions, truncation and retention](partition-drops.md)
 - [Version column](version-column.md)
+- [The commit log on separate machines](commit-log-at-scale.md)
 
 ## Ownership and failover
 
@@ -111,7 +112,6 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [Runs of the flash sales with the group log and key indexes](flash-sale-runs.md)
 - [Latency on separate machines](scale-out.md)
 - [One tenant on 48 and 100 nodes](large-groups.md)
-- [The commit log on separate machines](commit-log-at-scale.md)
 - [Endurance](endurance.md)
 - [What offloading buys](offloading.md)
 - [ClickHouse on the flash sale](clickhouse-ingest.md)
