@@ -11,6 +11,7 @@ import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.IndexCheckpoint;
 import io.mergepool.protocol.LedgerRun;
+import io.mergepool.protocol.LogCheckpoint;
 import io.mergepool.protocol.LogSlot;
 import io.mergepool.protocol.StoreLocation;
 import io.mergepool.protocol.StreamRecord;
@@ -93,11 +94,16 @@ public final class BucketAudit {
                 .toList();
     }
 
-    /** An idle log stream keeps its record, one checkpoint without rows in the record's start slot and its copy, and its index. */
+    /** An idle log stream keeps its record, one checkpoint without rows in the record's start slot and its copy, its index and its catalog parts. */
     private static boolean isStreamState(ObjectStore store, String key) {
         if (key.contains("/index/")) {
             return listIndexNames(store, key.substring(0, key.lastIndexOf("index/")))
                     .contains(key.replaceFirst("\\.copy$", ""));
+        }
+        if (key.contains("/catalog/")) {
+            return readFirstCheckpoint(store, key.substring(0, key.lastIndexOf("catalog/")))
+                    .flatMap(checkpoint -> checkpoint.getCatalog().getPartsList().stream())
+                    .anyMatch(part -> part.getKey().equals(key.replaceFirst("\\.copy$", "")));
         }
         String recordKey = key.replaceFirst("/(slots|copies)/[^/]*$", "/leader");
         if (recordKey.equals(key)) {
@@ -112,13 +118,18 @@ public final class BucketAudit {
                         .orElse(true);
     }
 
-    /** Returns the index checkpoint that the first slot of a stream names, and its runs. */
-    private static Set<String> listIndexNames(ObjectStore store, String streamPrefix) {
+    private static Stream<LogCheckpoint> readFirstCheckpoint(ObjectStore store, String streamPrefix) {
         return store.list(streamPrefix + "slots/").join().stream()
                 .filter(slot -> slot.sizeBytes() != FENCE_BYTES)
                 .limit(1)
                 .flatMap(slot -> readMessage(store, slot.key(), LogSlot.parser()).stream())
-                .map(slot -> slot.getCheckpoint().getIndexName())
+                .map(LogSlot::getCheckpoint);
+    }
+
+    /** Returns the index checkpoint that the first slot of a stream names, and its runs. */
+    private static Set<String> listIndexNames(ObjectStore store, String streamPrefix) {
+        return readFirstCheckpoint(store, streamPrefix)
+                .map(LogCheckpoint::getIndexName)
                 .filter(name -> !name.isEmpty())
                 .flatMap(name -> Stream.concat(
                         Stream.of(name),
