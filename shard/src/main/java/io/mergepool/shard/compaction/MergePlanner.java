@@ -172,13 +172,17 @@ public final class MergePlanner {
         stagger.setRanges(shard.getTenantName(), shard.getId(), ranges);
         if (!ranges.isEmpty() && fullTargetSequence == 0) {
             double dueFraction = stagger.computeDueFraction(shard.getTenantName(), configuration.maxDeadRowRatio());
-            policy.selectStaggeredMerge(state, dueFraction).ifPresent(plan -> addRunJobs(List.of(plan)));
+            policy.selectStaggeredMerge(state, dueFraction).ifPresent(plan -> {
+                addRunJobs(List.of(plan));
+                stagger.setRanges(shard.getTenantName(), shard.getId(), policy.measureLargeRanges(captureState()));
+            });
         }
     }
 
     private void addRunJobs(List<MergePolicy.Plan> plans) {
         for (MergePolicy.Plan plan : plans) {
-            if (countJobs(false) < MAX_RUN_JOB_COUNT && !(plan.isDeferrable() && jobs.hasTenantDeferrableJob())) {
+            if (countJobs(false) < MAX_RUN_JOB_COUNT
+                    && (!plan.isDeferrable() || jobs.sumTenantDeferredBytes() < configuration.rangeBytes())) {
                 jobs.addJob(plan);
             }
         }

@@ -38,7 +38,7 @@ final class MergePolicy {
     }
 
     /**
-     * @param isDeferrable whether the merge is long and can wait. A node runs one such merge per tenant at a time, because the
+     * @param isDeferrable whether the merge is long and can wait. A node runs few such merges per tenant at a time, because the
      *     ranges of a table come due together, and would take the slots that its delta merges need
      */
     record Plan(Trigger trigger, List<FileMetadata> inputs, boolean isDeferrable) {
@@ -103,6 +103,9 @@ final class MergePolicy {
 
     /** At this multiple of the dead-row ratio, a range's merge is not deferred, and a shard's spanning runs are split. */
     private static final double OVERDUE_RATIO_FACTOR = 1.2;
+
+    /** A shard below this multiple of the configured range size has ranges of half that size. */
+    private static final int SMALL_SHARD_RANGE_COUNT = 4;
 
     private final MergePolicyConfiguration configuration;
     private final boolean isPartitioned;
@@ -180,12 +183,13 @@ final class MergePolicy {
         return plans;
     }
 
-    /** Returns the input of {@link RangeStagger}. A large range that has only one run counts too, as one without dead rows. */
+    /** Returns the input of {@link RangeStagger}. A range whose largest run is being merged counts as having no dead rows. */
     List<RangeStagger.RangeSpace> measureLargeRanges(ShardState state) {
-        return KeyRanges.findRanges(state.files(), configuration.rangeBytes(), _ -> false).stream()
+        return KeyRanges.findRanges(state.files(), computeRangeBytes(state.files()), _ -> false).stream()
                 .filter(this::isLarge)
-                .map(range ->
-                        new RangeStagger.RangeSpace(KeyRanges.sumBytes(range), estimateDeadFraction(state, range)))
+                .map(range -> new RangeStagger.RangeSpace(
+                        KeyRanges.sumBytes(range),
+                        state.areFree(KeyRanges.groupByRun(range).getLast()) ? estimateDeadFraction(state, range) : 0))
                 .toList();
     }
 
@@ -212,7 +216,7 @@ final class MergePolicy {
         Predicate<List<FileMetadata>> isUnaffected = files -> Collections.disjoint(KeyRanges.getNames(files), names);
         return Stream.concat(
                         Stream.of(KeyRanges.selectSpanningFiles(state.files())),
-                        KeyRanges.findRanges(state.files(), configuration.rangeBytes(), isUnaffected).stream())
+                        KeyRanges.findRanges(state.files(), computeRangeBytes(state.files()), isUnaffected).stream())
                 .map(state::selectFreeFiles)
                 .filter(isUnaffected.negate())
                 .map(files -> new Plan(trigger, files))
@@ -380,7 +384,8 @@ final class MergePolicy {
         long maxSequence = KeyRanges.findMaxSequence(inputs);
         // Only the oldest run of a range is split by partition: splitting the small ones would multiply requests.
         boolean isOldestRun = minSequence < tombstoneLimit;
-        List<ByteString> splitKeys = KeyRanges.computeSplitKeys(manifest.getFilesList(), configuration.rangeBytes());
+        List<ByteString> splitKeys =
+                KeyRanges.computeSplitKeys(manifest.getFilesList(), computeRangeBytes(manifest.getFilesList()));
         boolean maySpanRanges = !Set.of(Trigger.REQUESTED, Trigger.IDLE, Trigger.DEAD_ROWS)
                         .contains(trigger)
                 && inputs.stream().allMatch(file -> file.getKind() == FileKind.DELTA || file.getSpansRanges())
@@ -412,11 +417,17 @@ final class MergePolicy {
         return 1 + KeyRanges.countSpannedKeys(similarFiles, splitKeys);
     }
 
+    /** Small ranges let the merges of a shard be staggered finely. A large shard has enough ranges, and would have too many files. */
+    private long computeRangeBytes(List<FileMetadata> files) {
+        boolean isSmallShard = KeyRanges.sumBytes(files) < SMALL_SHARD_RANGE_COUNT * configuration.rangeBytes();
+        return isSmallShard ? configuration.rangeBytes() / 2 : configuration.rangeBytes();
+    }
+
     /** Leaves out large merged files that overlap nothing: rewriting them would gain nothing. */
     private List<List<FileMetadata>> findRanges(List<FileMetadata> files) {
         return KeyRanges.findRanges(
                 files,
-                configuration.rangeBytes(),
+                computeRangeBytes(files),
                 component -> KeyRanges.sumBytes(component) >= configuration.targetFileBytes() / 4
                         && KeyRanges.sumTombstones(component) == 0
                         && isSingleSplitRun(component));

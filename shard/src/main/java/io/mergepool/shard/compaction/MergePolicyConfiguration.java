@@ -10,7 +10,7 @@ import java.time.Duration;
  * @param tierRunCount this many runs of similar size are merged into one
  * @param maxRunCount above this many runs in a key range, the smallest are merged whatever their sizes
  * @param maxDeadRowRatio a key range is merged whole when its reclaimable rows reach this multiple of its other rows
- * @param rangeBytes a larger shard is merged one key range of about this size at a time
+ * @param rangeBytes a larger shard is merged one key range of about this size at a time, or half of it in a shard below four ranges
  * @param targetFileBytes the size at which an output file ends
  * @param minPartitionFileBytes partitions share an output file until it has this size
  * @param maxDeltaAge a delta file is merged this long after its flush, however small it is

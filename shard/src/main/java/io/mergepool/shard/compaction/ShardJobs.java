@@ -128,13 +128,15 @@ public final class ShardJobs {
                                         && SafetyRule.SWEEP_SKIPS_LIVE_ATTEMPTS.isEnforced()));
     }
 
-    /** Returns whether a shard of this tenant on this node has a deferrable job that can make progress. */
-    boolean hasTenantDeferrableJob() {
+    /** Returns the input size of this tenant's deferred jobs on this node that can make progress. */
+    long sumTenantDeferredBytes() {
         return directory
                 .streamJobOwners()
                 .filter(owner -> owner.shard.getTenantName().equals(shard.getTenantName()))
                 .flatMap(owner -> owner.getJobs().stream())
-                .anyMatch(job -> isDeferred(job) && !isSuspended(job));
+                .filter(job -> isDeferred(job) && !isSuspended(job))
+                .mapToLong(job -> KeyRanges.sumBytes(job.inputs))
+                .sum();
     }
 
     /** A deferred job has no urgency, so the pool preempts it for its tenant's delta merges. */
