@@ -293,8 +293,8 @@ public final class BodyFiles {
         }
     }
 
-    FileChannel openForWriting(BodyFile file, boolean usesPageCache) throws IOException {
-        Set<OpenOption> options = createOptions(StandardOpenOption.WRITE, usesPageCache);
+    FileChannel openForWriting(BodyFile file) throws IOException {
+        Set<OpenOption> options = createOptions(StandardOpenOption.WRITE);
         if (!file.isDurable()) {
             options.add(StandardOpenOption.CREATE_NEW);
         }
@@ -302,9 +302,8 @@ public final class BodyFiles {
     }
 
     /** Fills the pages of {@code chunk} from {@code position}, or up to the end of the file. */
-    void readPages(BodyFile file, long position, ByteBuf chunk, boolean usesPageCache) throws IOException {
-        try (FileChannel channel =
-                opener.openChannel(getPath(file), createOptions(StandardOpenOption.READ, usesPageCache))) {
+    void readPages(BodyFile file, long position, ByteBuf chunk) throws IOException {
+        try (FileChannel channel = opener.openChannel(getPath(file), createOptions(StandardOpenOption.READ))) {
             ByteBuffer pages = Chunks.getPages(chunk);
             int readCount = 1;
             while (readCount > 0 && pages.hasRemaining() && pages.position() % Chunks.PAGE_BYTES == 0) {
@@ -314,9 +313,9 @@ public final class BodyFiles {
         }
     }
 
-    private Set<OpenOption> createOptions(OpenOption mode, boolean usesPageCache) {
+    private Set<OpenOption> createOptions(OpenOption mode) {
         Set<OpenOption> options = new HashSet<>(List.of(mode));
-        if (isDirectIoSupported && !usesPageCache) {
+        if (isDirectIoSupported) {
             options.add(DIRECT_IO);
         }
         return options;

@@ -118,7 +118,7 @@ public final class BodyStore implements Closeable {
     private boolean hasWrittenHeader(BodyFile file) throws IOException {
         ByteBuf page = Chunks.allocateChunk(BodyHeader.LENGTH);
         try {
-            files.readPages(file, 0, page, /* usesPageCache= */ false);
+            files.readPages(file, 0, page);
             return page.forEachByte(value -> value == 0) >= 0;
         } finally {
             page.release();
@@ -129,7 +129,7 @@ public final class BodyStore implements Closeable {
     private @Nullable Replica findRecord(SharedFile sharedFile, long offset, int length) throws IOException {
         ByteBuf pages = Chunks.allocateChunk(length);
         try {
-            files.readPages(sharedFile.getFile(), offset, pages, /* usesPageCache= */ false);
+            files.readPages(sharedFile.getFile(), offset, pages);
             for (int position = 0; position + BodyHeader.LENGTH <= pages.writerIndex(); position += BodyHeader.LENGTH) {
                 long bodyOffset = offset + position + BodyHeader.LENGTH;
                 Optional<BodyHeader> header = BodyHeader.decode(
@@ -214,24 +214,14 @@ public final class BodyStore implements Closeable {
             return failedFuture(createMissingError(id));
         }
         boolean isSmall = !TransferClass.isLarge(length);
-        boolean usesPageCache = TransferClass.isLarge(replica.header().getSizeBytes());
         return CompletableFuture.supplyAsync(
-                () -> readCurrentReplica(id, offset, length, usesPageCache),
-                isSmall ? criticalExecutor : bulkReadExecutor);
-    }
-
-    /** Fails if the given bytes of the replica are not intact on the disk itself. */
-    public CompletableFuture<Void> verifyChunk(BodyId id, long offset, int length) {
-        return CompletableFuture.runAsync(
-                () -> readCurrentReplica(id, offset, length, /* usesPageCache= */ false)
-                        .release(),
-                bulkReadExecutor);
+                () -> readCurrentReplica(id, offset, length), isSmall ? criticalExecutor : bulkReadExecutor);
     }
 
     /** Repeats the read if a compaction or a repair has replaced the replica meanwhile. */
-    private ByteBuf readCurrentReplica(BodyId id, long offset, int length, boolean usesPageCache) {
+    private ByteBuf readCurrentReplica(BodyId id, long offset, int length) {
         for (Replica replica = replicas.getReplica(id); replica != null; replica = replicas.getReplica(id)) {
-            ByteBuf bytes = readVerifiedRange(replica, offset, length, usesPageCache);
+            ByteBuf bytes = readVerifiedRange(replica, offset, length);
             if (replicas.isCurrent(replica)) {
                 if (bytes == null) {
                     break;
@@ -245,10 +235,6 @@ public final class BodyStore implements Closeable {
 
     /** Returns null, and marks the replica as corrupt, if the bytes are damaged or missing. */
     private @Nullable ByteBuf readVerifiedRange(Replica replica, long offset, int length) {
-        return readVerifiedRange(replica, offset, length, /* usesPageCache= */ false);
-    }
-
-    private @Nullable ByteBuf readVerifiedRange(Replica replica, long offset, int length, boolean usesPageCache) {
         BodyHeader header = replica.header();
         Objects.checkFromIndexSize(offset, length, header.getSizeBytes());
         int blockBytes = BodyHeader.computeBlockBytes(header.getSizeBytes());
@@ -260,19 +246,13 @@ public final class BodyStore implements Closeable {
             limiter.runTask(
                     !TransferClass.isLarge(length),
                     () -> files.readPages(
-                            replica.getFile(),
-                            replica.fileOffset() + BodyHeader.LENGTH + startOffset,
-                            blocks,
-                            usesPageCache));
-            if (blocks.readableBytes() >= blocksLength
-                    && header.verifyBlocks(blocks.writerIndex(blocksLength), startOffset)) {
+                            replica.getFile(), replica.fileOffset() + BodyHeader.LENGTH + startOffset, blocks));
+            if (blocks.readableBytes() < blocksLength
+                    || !header.verifyBlocks(blocks.writerIndex(blocksLength), startOffset)) {
+                markCorrupt(replica, "checksum mismatch at offset=" + startOffset);
+            } else {
                 return blocks.retainedSlice((int) (offset - startOffset), length);
             }
-            if (usesPageCache) {
-                // A read that raced with a direct write of a reused file may have left outdated pages in the cache.
-                return readVerifiedRange(replica, offset, length);
-            }
-            markCorrupt(replica, "checksum mismatch at offset=" + startOffset);
         } catch (IOException error) {
             // Other errors, such as the limit of open files, say nothing about the replica.
             if (!(error instanceof NoSuchFileException)

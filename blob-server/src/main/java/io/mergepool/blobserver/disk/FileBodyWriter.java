@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a replica into a file of its own. The writes run in order on the executor. */
 final class FileBodyWriter implements BodyWriter {
-    /** A sync sends all cached pages to the disk at once, and the log's syncs wait behind them. */
-    private static final int MAX_UNSYNCED_BYTES = 2 * Chunks.MAX_CHUNK_BYTES;
-
     private final long sizeBytes;
     private final BodyFiles files;
     private final Executor executor;
@@ -87,24 +84,17 @@ final class FileBodyWriter implements BodyWriter {
             if (offset == 0) {
                 file = files.allocateUploadFile(BodyHeader.computeRecordBytes(sizeBytes), transferClass);
                 unwrittenBytes = BodyHeader.computeRecordBytes(sizeBytes);
-                channel = files.openForWriting(file, usesPageCache());
+                channel = files.openForWriting(file);
             }
             limiter.runTask(transferClass.isLatencyCritical(), () -> {
                 writePages(Chunks.getPages(chunk), BodyHeader.LENGTH + offset);
                 if (offset + chunk.readableBytes() == sizeBytes) {
                     completeFile(expectedChecksum);
-                } else if (usesPageCache() && (offset + chunk.readableBytes()) % MAX_UNSYNCED_BYTES == 0) {
-                    requireNonNull(channel).force(false);
                 }
             });
         } catch (IOException error) {
             throw BodyFiles.convertWriteError(error);
         }
-    }
-
-    /** Merges and storage nodes read a data file several times within seconds, whereas a log slot is rarely read. */
-    private boolean usesPageCache() {
-        return transferClass == TransferClass.BULK;
     }
 
     private void completeFile(int expectedChecksum) throws IOException {

@@ -2,14 +2,12 @@ package io.mergepool.blobserver.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assumptions.assumeThatCode;
 
 import com.google.common.primitives.Bytes;
 import io.mergepool.blobserver.BlobServerConfig;
 import io.mergepool.blobserver.FakeDisk;
 import io.mergepool.blobserver.ObjectStoreContract;
 import io.mergepool.blobserver.S3Error;
-import io.mergepool.common.DirectIo;
 import io.mergepool.protocol.blob.BodyId;
 import io.mergepool.store.ObjectChecksums;
 import io.mergepool.store.TransferClass;
@@ -305,27 +303,6 @@ public final class BodyStoreTest {
 
         try (BodyStore recovered = openImage(imageDirectory)) {
             assertHasBody(recovered, 100);
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void judgesReplicaByDiskAndNotByPageCache(boolean isDiskDamaged, @TempDir Path cacheDirectory) throws IOException {
-        try (BodyStore store = openStore()) {
-            startWrite(store, 300_000, 300_000, false).join();
-            Path file = directory.resolve("0");
-            assumeThatCode(() -> FileChannel.open(file, DirectIo.OPEN_OPTION).close())
-                    .doesNotThrowAnyException();
-            Path cachedFile = Files.copy(file, cacheDirectory.resolve("0"));
-            disk.cachedFiles.put(file, cachedFile);
-            flipByte(isDiskDamaged ? file : cachedFile, BodyHeader.LENGTH);
-
-            assertHasBody(store, 300_000);
-            store.verifyChunk(createId(300_000), 0, 300_000)
-                    .exceptionally(_ -> null)
-                    .join();
-
-            assertThat(store.containsBody(createId(300_000))).isEqualTo(!isDiskDamaged);
         }
     }
 
