@@ -43,6 +43,9 @@ public final class BodyStore implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(BodyStore.class);
     private static final int CRITICAL_THREAD_COUNT = 16;
     private static final int BULK_THREAD_COUNT = 3;
+    /** Delta files and their merges, on which a node's backlog waits, do not queue behind larger files or reads. */
+    private static final long MAX_SHORT_WRITE_BYTES = 8 << 20;
+
     private static final int MAX_QUEUED_TASK_COUNT = 1_000_000;
     private static final int MAX_SHARED_RECORD_BYTES = BodyHeader.LENGTH + Chunks.MAX_CHUNK_BYTES;
     private static final Duration CLEANUP_INTERVAL = Duration.ofMillis(200);
@@ -56,6 +59,8 @@ public final class BodyStore implements Closeable {
     private final LifoExecutor criticalExecutor =
             new LifoExecutor(Threads.createFactory("blob-disk"), CRITICAL_THREAD_COUNT, MAX_QUEUED_TASK_COUNT);
     private final LifoExecutor bulkWriteExecutor = createBulkExecutor("blob-bulk-write");
+    private final BulkIoLimiter shortWriteLimiter = new BulkIoLimiter();
+    private final LifoExecutor shortWriteExecutor = createBulkExecutor("blob-short-write");
     private final LifoExecutor bulkReadExecutor = createBulkExecutor("blob-bulk-read");
     private final ScheduledExecutorService cleanupScheduler = Threads.createScheduler("blob-cleanup");
     private final Counter corruptReplicaCounter;
@@ -172,15 +177,17 @@ public final class BodyStore implements Closeable {
 
     public BodyWriter createWriter(BodyId id, long sizeBytes, TransferClass transferClass) {
         boolean isLatencyCritical = transferClass.isLatencyCritical();
+        boolean isShort = sizeBytes <= MAX_SHORT_WRITE_BYTES;
+        LifoExecutor writeExecutor = isShort ? shortWriteExecutor : bulkWriteExecutor;
         return isLatencyCritical && sizeBytes <= Chunks.MAX_CHUNK_BYTES
                 ? segmentWriter.createWriter(id, sizeBytes, transferClass)
                 : new FileBodyWriter(
                         id,
                         sizeBytes,
                         files,
-                        isLatencyCritical ? criticalExecutor : bulkWriteExecutor,
+                        isLatencyCritical ? criticalExecutor : writeExecutor,
                         replicas,
-                        limiter,
+                        isShort ? shortWriteLimiter : limiter,
                         transferClass);
     }
 
@@ -304,6 +311,7 @@ public final class BodyStore implements Closeable {
         cleanupScheduler.close();
         segmentWriter.close();
         criticalExecutor.close();
+        shortWriteExecutor.close();
         bulkWriteExecutor.close();
         bulkReadExecutor.close();
         files.deleteReleasedFiles(Duration.ZERO);

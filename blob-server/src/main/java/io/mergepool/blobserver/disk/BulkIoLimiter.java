@@ -14,8 +14,6 @@ final class BulkIoLimiter {
         void run() throws IOException;
     }
 
-    /** The unit in which a large transfer is written, so that a sync can pass between two writes. */
-    static final int MAX_WRITE_BYTES = 256 * 1024;
     /** After this wait a transfer runs concurrently, so that a disk that needs a deeper queue still keeps up. */
     private static final Duration MAX_WAIT = Duration.ofMillis(20);
 

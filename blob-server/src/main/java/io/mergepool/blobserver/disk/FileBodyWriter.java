@@ -119,9 +119,7 @@ final class FileBodyWriter implements BodyWriter {
 
     private void writePages(ByteBuffer pages, long position) throws IOException {
         int length = pages.remaining();
-        int maxWriteBytes = transferClass.isLatencyCritical() ? Chunks.MAX_CHUNK_BYTES : BulkIoLimiter.MAX_WRITE_BYTES;
-        while (pages.position() < length) {
-            pages.limit(Math.min(length, pages.position() + maxWriteBytes));
+        while (pages.hasRemaining()) {
             requireNonNull(channel).write(pages, position + pages.position());
         }
         releaseUnwrittenBytes(length);
