@@ -146,6 +146,27 @@ advance, the live heap stayed between 25 and 44 MB, direct buffers between 49 an
 at minute 4 to 926. That shows no leak per request, but it is too short to exclude a drift of the earlier size. The heap and
 the direct buffers have fixed limits.
 
+## Third pass: uploads that queue
+
+In `flash-sale-large.json` at multiplier 12, a merge's upload took 228 ms and a flush 246, against floors of 23 and 68. Downloads took 36.
+The server wrote large bodies one at a time in pieces of 256 KiB. A piece took 0.9 ms on the busy disk, so all files together got about 300 MB/s, less the reads.
+
+One server on three cores, without added latency, took a like mix for 10 s: 250 log PUTs of 700 KB a second, 70 files of 1 to 4 MB that are read back,
+up to 8 files of 12 to 34 MB, and 72 reads of 4 MiB. Other programs used the same disk. Cells are mean / p99 in ms, one for each run.
+
+| Variant | Small files | Large files | Log |
+|---|---|---|---|
+| Before | 122 / 452, 64 / 179 | 621 / 1,803, 383 / 1,011 | 7 / 22, 7 / 21 |
+| Small files bypass the limiter | 40 / 134 | 418 / 846 | 15 / 51 |
+| Writes of 1 MiB | 28 / 89, 38 / 111 | 151 / 342, 199 / 488 | 8 / 22, 8 / 25 |
+| The same with two transfers at once | 23 / 76, 29 / 93 | 103 / 325, 143 / 347 | 9 / 28, 12 / 84 |
+| **Writes of 1 MiB, and a second queue for files up to 8 MiB** | 21 / 55, 17 / 46 | 104 / 239, 83 / 197 | 8 / 21, 7 / 18 |
+
+The pieces had saved 3 ms of a log PUT with three servers on one disk. That case was not measured again.
+
+**A wrong guess: the page cache** (the commit "Keep the blob server's data files in the page cache"). Reads were a third of the disk's traffic, and buffered I/O removed
+all of them: 2.1 GB fell to 0.01 in a short sale. At full size it shortened no upload and took 18% more CPU, so it was reverted.
+
 ## The client
 
 The client took 9.5% of a storage node's CPU. Of a PUT's 7.8%, 5 were the SDK's pipeline (endpoint rules, marshalling,

@@ -95,3 +95,9 @@ The simulation's $18.50 became $23.20 in `bench run`. It has no scheduler and no
 | The scheduler's lease, renewed every 0.4 s | 4.10 | Every 4 s while no job is assigned. The first version kept the old timeout stored if a renewal was in flight, and lost the lease |
 | Status requests counted as reads, so the leader kept renewing its lease | 0.50, and 1.20 with the shorter lease below | They fetch without the lease |
 | The collector listed drop markers every 2.4 s | 0.70 | Every 12 s while there are none |
+
+## Slots of a busy stream
+
+With a copy of each slot, a sale made 500 log PUTs a second, because only the minimum interval of 4 ms limited them. Slots are now also a third of a PUT's median latency apart,
+where they were a sixth or an eighth. That adds about 2 ms to a write (computed). In `flash-sale-large.json` at multiplier 12, the sale's requests fell from $3,529 to $2,529 a node-month, in one run
+each and beside other changes. The target of $1,200 would also need half as many flushes and merges.

@@ -29,3 +29,19 @@ Simulated by `MergePolicyModel`, for one shard. Each cell is write amplification
 | One range; recent keys; a sweep in key order | | Unchanged |
 
 The run count is that of the worst range, and some range is now always late in its cycle.
+
+## Smaller ranges
+
+A shard of the sale has 300 to 550 MB, so it was one or two ranges, and a merge held its outputs beside up to 500 MB of inputs. Shards under 1 GiB now
+have ranges of 128 MiB. One long merge for each tenant at a time reads about 60 MB/s, and multiplier 16 needs 50 (computed), so the limit is now 256 MiB of inputs.
+
+A sixth of the sale on one node, at 280,000 rows/s and without its events, one run each. The first run shared its CPUs and reached 251,000 rows/s, with the same rows.
+
+| | Peak disk, GB | Peak of the manifests over the live bytes | Write amplification |
+|---|---|---|---|
+| Before | 8.53 | 1.43 | 3.08 |
+| Staggered | 7.57 | 1.33 | 3.25 |
+| And smaller ranges, with the limit by size | 7.35 | 1.29 | 3.11 |
+
+A range size in proportion to the shard was tried first. The simulated write amplification of updates of recent keys rose from 3.1 to 4.1, probably because the boundaries kept moving.
+Ranges of 128 MiB in every shard gave a 6 GB shard 14.6 files for each delta in place of 8.6.
