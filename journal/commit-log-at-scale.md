@@ -11,3 +11,5 @@ The commit log had run only on one machine, where no test can cut the power and 
    through one leader, whose capacity is unknown. Smallest cluster: that of [the earlier runs](large-groups.md).
 3. Are the answers of a node with 300M rows right, through a takeover? The node, its blob servers and the generator's reference copy
    do not fit on one shared machine. Smallest cluster: one machine for each process.
+4. Does one pool of 500 executor processes serve 400 tenants in 8 groups, through a burst of jobs, a long merge and the loss of 100 busy
+   executors? 500 JVMs need about 500 GB. Smallest cluster: 20 machines for them, and five for each group.
