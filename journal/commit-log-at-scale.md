@@ -13,3 +13,5 @@ The commit log had run only on one machine, where no test can cut the power and 
    do not fit on one shared machine. Smallest cluster: one machine for each process.
 4. Does one pool of 500 executor processes serve 400 tenants in 8 groups, through a burst of jobs, a long merge and the loss of 100 busy
    executors? 500 JVMs need about 500 GB. Smallest cluster: 20 machines for them, and five for each group.
+5. After the second question showed a leader that is limited by its machine's network: what does it carry over loopback? Smallest
+   cluster: one otherwise idle machine of 32 cores.
