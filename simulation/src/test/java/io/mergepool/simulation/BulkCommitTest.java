@@ -627,7 +627,7 @@ class BulkCommitTest {
         assertThat(readRows()).isEqualTo(script.expectedRows);
     }
 
-    @DetectsRemoval(SafetyRule.BULK_COMMIT_PINS_LIVE_FILES)
+    @DetectsRemoval(SafetyRule.BACKGROUND_READS_PIN_THEIR_FILES)
     void readsLaterRowsWhileMergeReplacesTheirFile() {
         useVersionColumn();
         simulator.advanceTime(ScriptedCluster.COLLECTION_DURATION);

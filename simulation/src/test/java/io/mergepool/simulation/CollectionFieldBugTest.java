@@ -151,6 +151,30 @@ class CollectionFieldBugTest {
         assertInputsOutlastAttemptOfPreviousEpoch(() -> simulator.waitForResult(script.owner.acquireShard(SHARD)));
     }
 
+    /** The bucket checker fails if a file is deleted while the first epoch's install has it open. */
+    @Test
+    void keepsOutputsThatInstallOfPreviousEpochStillReads() {
+        simulator.advanceTime(COLLECTION_DURATION);
+        script.upsertRows(1, 1);
+        Attempt attempt = script.beginDeltaMerge().uploadOutputs();
+        script.owner.backgroundDelay = () -> Duration.ZERO;
+        script.injectManifestFault(Fault.HOLD);
+        attempt.reportResult();
+        script.waitUntil(() -> script.cluster.bucket.getHeldRequestCount() > 0);
+        script.owner.backgroundDelay = () -> Duration.ofSeconds(30);
+        script.cluster.bucket.releaseHeldRequests();
+        simulator.advanceTime(Duration.ofMillis(200));
+        script.owner.backgroundDelay = () -> Duration.ZERO;
+
+        simulator.waitForResult(script.owner.host.releaseShard(SHARD));
+        simulator.waitForResult(script.owner.acquireShard(SHARD));
+        script.upsertRows(2, 1);
+        script.compactFully();
+        simulator.advanceTime(COLLECTION_DURATION);
+
+        assertThat(script.listStoredFiles()).doesNotContainAnyElementsOf(attempt.getOutputNames());
+    }
+
     @Test
     void keepsInputsOfQueuedJobRegardlessOfAge() {
         script.upsertRows(1, 1);

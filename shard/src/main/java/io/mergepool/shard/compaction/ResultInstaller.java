@@ -207,12 +207,15 @@ final class ResultInstaller {
     private void publishOutputs(MergeJob job, PreparedInstall prepared) {
         job.times.swapEndNanos = context.loop.getNanoTime();
         countInstall(job);
+        CompletableFuture<Void> publication = CompletableFuture.runAsync(
+                        () -> shard.getTable().catchUpInstall(prepared), context.environment.background())
+                // The commit repeats the work, and reports a lasting error.
+                .exceptionally(_ -> null)
+                .thenRunAsync(requireNonNull(job.commitInstall), shard::executeSerially);
+        // The next epoch on this node may replace the outputs before the catch-up has ended.
+        shard.getCollector().pinFiles(KeyRanges.getNames(job.checkpoint.getOutputsList()), publication);
         context.handleResult(
-                CompletableFuture.runAsync(
-                                () -> shard.getTable().catchUpInstall(prepared), context.environment.background())
-                        // The commit repeats the work, and reports a lasting error.
-                        .exceptionally(_ -> null)
-                        .thenRunAsync(requireNonNull(job.commitInstall), shard::executeSerially),
+                publication,
                 _ -> {
                     jobs.getRowTracer().recordInstall(job);
                     finishInstall(job);

@@ -109,7 +109,7 @@ public final class ShardCollector {
                 .filter(name -> !jobFileNames.contains(name) || SafetyRule.SWEEP_SKIPS_FILES_OF_JOBS.isRemoved())
                 .filter(name -> !snapshotFileNames.contains(name) || SafetyRule.SNAPSHOTS_PIN_THEIR_FILES.isRemoved())
                 .filter(name -> readPins.stream().noneMatch(names -> names.contains(name))
-                        || SafetyRule.BULK_COMMIT_PINS_LIVE_FILES.isRemoved())
+                        || SafetyRule.BACKGROUND_READS_PIN_THEIR_FILES.isRemoved())
                 .filter(name -> !isPinnedByAttempt.test(name))
                 .filter(name -> releasedAttemptPins.stream().noneMatch(pins -> pins.test(name))
                         || SafetyRule.REOPENED_SHARD_KEEPS_ATTEMPT_PINS.isRemoved())
