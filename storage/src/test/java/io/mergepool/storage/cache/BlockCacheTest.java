@@ -38,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -578,7 +579,8 @@ final class BlockCacheTest {
         awaitWriter();
         assertThat(NonBlockingReads.tryRead(read)).isPresent();
 
-        CompletableFuture<Void> delay = new CompletableFuture<>();
+        // The timeout lets the cache close after a failure.
+        CompletableFuture<Void> delay = new CompletableFuture<Void>().orTimeout(40, TimeUnit.SECONDS);
         responseDelays.put("a", delay);
         writer.submitTask(delay::join);
         assertThat(NonBlockingReads.tryRead(() -> {
