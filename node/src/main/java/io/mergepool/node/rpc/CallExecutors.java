@@ -52,6 +52,7 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
 
     private final RequestThreads threads;
     private final NetworkThreads networkThreads;
+    private final IngestThreads ingestThreads;
     private final Supplier<CatalogSnapshot> catalog;
     /** Queries that wait for a shard's new owner use no CPU, and have a limit of their own. */
     private final IntSupplier waitingQueryCount;
@@ -88,10 +89,12 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
     public CallExecutors(
             RequestThreads threads,
             NetworkThreads networkThreads,
-            Supplier<CatalogSnapshot> catalog,
+IngestThreads ingestThreads,
+ Supplier<CatalogSnapshot> catalog,
             IntSupplier waitingQueryCount) {
         this.networkThreads = networkThreads;
         this.waitingQueryCount = waitingQueryCount;
+this.ingestThreads = ingestThreads;
         this.catalog = catalog;
         this.threads = threads;
     }
@@ -131,7 +134,7 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
             return state.messageFilter == null
                     ? listener
                     : new NetworkThreadListener<>(
-                            listener, state.messageFilter, requireNonNull(state.blockingExecutor));
+                            listener, state.messageFilter, ingestThreads.createExecutor(networkThreads.findCurrentThread().orElseThrow()), requireNonNull(state.blockingExecutor));
         }
         String message =
                 "The storage node is running %d requests, which is its limit, and this tenant has its share of them. Retry after %d ms"
