@@ -57,14 +57,6 @@ public final class ThreadScheduling {
         });
     }
 
-    /** Returns a factory whose threads keep their weight, but preempt no thread and are preempted by those with short slices. */
-    public static ThreadFactory createBatchFactory(ThreadFactory factory) {
-        return task -> factory.newThread(() -> {
-            setAttributes(SCHED_BATCH, Integer.MIN_VALUE, 0);
-            task.run();
-        });
-    }
-
     /** Gives the calling thread less weight, and keeps it from preempting another thread when it wakes. */
     public static void applyBackgroundPolicy() {
         setAttributes(SCHED_BATCH, BACKGROUND_NICE_VALUE, 0);

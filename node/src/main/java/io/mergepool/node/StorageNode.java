@@ -1,6 +1,5 @@
 package io.mergepool.node;
 
-import io.mergepool.node.rpc.IngestThreads;
 import io.grpc.ManagedChannel;
 import io.grpc.Server;
 import io.grpc.ServerInterceptor;
@@ -100,7 +99,6 @@ final class StorageNode implements Incarnation {
     private final ExecutorService workerThreads =
             Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors(), createThreadFactory("worker"));
     private final NetworkThreads networkThreads = new NetworkThreads();
-    private final IngestThreads ingestThreads = new IngestThreads(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), createThreadFactory("ingest"));
     private final ThreadEventLoop shardLoop;
     private final ThreadEventLoop leaderLoop;
     private final ThreadEventLoop controlLoop;
@@ -275,7 +273,7 @@ final class StorageNode implements Incarnation {
                 .findTenantName(token)
                 .or(() -> CallerLookup.fromSecrets(settings.secrets()).findCallerName(token));
         CallExecutors callExecutors =
-                new CallExecutors(tenantThreads, networkThreads, ingestThreads, catalog::getSnapshot, catalog::getWaiterCount);
+                new CallExecutors(tenantThreads, networkThreads, catalog::getSnapshot, catalog::getWaiterCount);
         postgresAddress =
                 settings.postgresPort().map(port -> settings.listener().getBindAddress(port, settings.tls()));
         postgres = new PostgresServer(
@@ -398,7 +396,6 @@ final class StorageNode implements Incarnation {
         leaderLoop.close();
         controlLoop.close();
         requestPool.close();
-ingestThreads.close();
         backgroundPool.close();
         workerThreads.shutdown();
     }

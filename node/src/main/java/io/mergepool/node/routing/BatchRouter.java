@@ -1,6 +1,5 @@
 package io.mergepool.node.routing;
 
-import io.mergepool.node.rpc.IngestThreads;
 import io.grpc.Context;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ErrorReason;
@@ -143,7 +142,7 @@ public final class BatchRouter {
                 .setTenantId(caller.tenantId())
                 .mergeRequest(CommitRecords.createIdentity(requestId).build());
         CompletableFuture<CommitOutcome> outcome =
-                IngestThreads.sendFromNetworkThread(() -> sendWhileCurrent(caller, tables, request.build(), clientRequestId != null));
+                sendWhileCurrent(caller, tables, request.build(), clientRequestId != null);
         return clientRequestId == null
                 ? outcome.whenComplete((_, _) -> producers.releaseRequestId(requestId))
                 : outcome;

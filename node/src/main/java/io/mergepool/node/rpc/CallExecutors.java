@@ -52,7 +52,6 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
 
     private final RequestThreads threads;
     private final NetworkThreads networkThreads;
-    private final IngestThreads ingestThreads;
     private final Supplier<CatalogSnapshot> catalog;
     /** Queries that wait for a shard's new owner use no CPU, and have a limit of their own. */
     private final IntSupplier waitingQueryCount;
@@ -89,12 +88,10 @@ public final class CallExecutors implements ServerCallExecutorSupplier, ServerIn
     public CallExecutors(
             RequestThreads threads,
             NetworkThreads networkThreads,
-IngestThreads ingestThreads,
- Supplier<CatalogSnapshot> catalog,
+            Supplier<CatalogSnapshot> catalog,
             IntSupplier waitingQueryCount) {
         this.networkThreads = networkThreads;
         this.waitingQueryCount = waitingQueryCount;
-this.ingestThreads = ingestThreads;
         this.catalog = catalog;
         this.threads = threads;
     }
@@ -134,7 +131,7 @@ this.ingestThreads = ingestThreads;
             return state.messageFilter == null
                     ? listener
                     : new NetworkThreadListener<>(
-                            listener, state.messageFilter, ingestThreads.createExecutor(networkThreads.findCurrentThread().orElseThrow()), requireNonNull(state.blockingExecutor));
+                            listener, state.messageFilter, requireNonNull(state.blockingExecutor));
         }
         String message =
                 "The storage node is running %d requests, which is its limit, and this tenant has its share of them. Retry after %d ms"

@@ -36,7 +36,6 @@ class CallExecutorsTest {
         Server server = new CallExecutors(
                         new RequestThreads(() -> threads),
                         new NetworkThreads(),
- new IngestThreads(1, Thread.ofPlatform().daemon().factory()),
                         () -> CatalogSnapshot.EMPTY,
                         () -> waitingQueryCount)
                 .configureBuilder(
