@@ -104,13 +104,16 @@ final class BucketChecker implements SimulatedBucket.Listener {
         return historiesByKey.getOrDefault(BucketLayout.getManifestKey(shard), new ShardHistory()).tenantName;
     }
 
+    boolean hasBeenLive(String name) {
+        return liveNames.contains(name) || retiredNames.contains(name);
+    }
+
     /** Neither a release nor a table edit waits for an install that is being prepared. That may then fail to read its outputs, and is ignored. */
     boolean isAbandonedOutput(String name, List<JobStatus> readerJobs) {
         return name.endsWith(".parquet")
                 && readerJobs.stream()
                         .noneMatch(job -> name.contains("/" + job.getJob().getJobId() + "/"))
-                && !liveNames.contains(name)
-                && !retiredNames.contains(name)
+                && !hasBeenLive(name)
                 && historiesByKey.values().stream()
                         .map(history -> history.manifest)
                         .anyMatch(manifest -> {
