@@ -38,7 +38,7 @@ As in `local_faults.py`, a fault lasts until its servers are healthy.
 | `c41fc744` | 4 | 3,874,832 | 0.9 s, 0.7 s | Passed |
 
 The first gap came 20 s after the load began. The leader's machine had no idle time and 12% steal, and the compiler took 0.4 to
-0.7 cores on each node. The second came 4 s after the last node had become healthy after the outage of all servers; CPU samples
+0.7 cores on each node. The second came 33 s after the restart of all servers, while the last node took its shards; CPU samples
 are missing for it. Nothing was changed for either, and **the pass is on larger machines**, so 2-core nodes may still fail.
 
 | Longest gap at `c41fc744`, s | Limit | Writes | Queries |
@@ -61,7 +61,7 @@ Each letter is another set of machines. The blob servers had 8 cores in A and B,
 |---|---|---|---|---|---|
 | A, 4 | `eee5151d` | 1 | 960,000 | 266, 65, 126 | 2.7; 281; 9 |
 | A, 4 | `eee5151d`, profiled | 2 | **1,226,000** | 48,726, 6,148, 480 | 3.0; 352; 35 |
-| A, 4 | `0cccadd2` (0.3.0) | 2 | 1,921,000, with 5,387 refusals | 5,362, 123, 405 | Each of six: 1.9; 116; 5 to 16 |
+| A, 4 | `0cccadd2` (0.3.0) | 2 | 1,921,000, with 5,387 refusals | 5,362, 123, 405 | The three busiest of six: 1.9; 116; 5 to 16 |
 | B, 4 | `b4dd8e01`, encoded, profiled | 2 | **955,000** | 62,489, 463, 406 | 2.4; 277; 129 |
 | B, 4 | The same | 1 | **768,000** | 38,535, 11,796, 727 | 2.5; 237; 186 |
 | B, 4 | `eee5151d` | 1 | **843,000** | 21,447, 1,025, 799 | 2.5; 255; 87 |
@@ -70,7 +70,7 @@ Each letter is another set of machines. The blob servers had 8 cores in A and B,
 | D, 8 | `c41fc744` | 2 | **1,228,000** | 45,679, 121, 193 | 3.0; 383; 333 |
 | D, 8 | The same | 1 | 961,000 | 2,361, 108, 148 | 2.9; 286; 71 |
 
-No run met the p99 limits. In every set some nodes had 10 to 60% steal. In set B a blob server and the generator had up to 57% and 49%.
+No run met the p99 limits. In every set some nodes had 10 to 64% steal. In set B a blob server and the generator had up to 57% and 49%.
 
 **One leader carries about 1.2M rows/s on these machines, or 25,000 for each of 48 nodes. Its network limits it.** For each row it receives 108
 bytes and sends 290 to 310: the slot, the slot's copy, their hedges, and the owner's fetch. With 8 cores it had 4.8 idle, its loop took 0.45,
@@ -80,7 +80,7 @@ this is a regression, which atomic writes cost.
 
 | Option | Result |
 |---|---|
-| **Encoded:** serialize an entry once, when it is admitted, and copy whole sections afterwards. Kept | A batch of 600 rows has 192 entries. Walking them for the slot and again for the fetch was half of the Java samples of the loop and of the network threads. At 1.23M rows/s those threads went from 0.65 and 0.75 cores (A) to 0.54 and 0.57 (C). That compares different machines, and **the rate did not rise** |
+| **Encoded:** serialize an entry once, when it is admitted, and copy whole sections afterwards. Kept | A batch of 600 rows has 192 entries. Walking them for the slot and again for the fetch was half of the Java samples of the loop and of the network threads. At 1.23M rows/s those threads went from 0.65 and 0.75 cores (A) to 0.54 and 0.57 (C). That compares different machines, and **the rate did not rise**. [On one machine](#5-the-leader-on-loopback) the gain is within the noise |
 | A send buffer of 128 KiB for slots | 1.07M to 1.27M rows/s in a sale of 30 s (C). No gain |
 | The same, with slots of 512 KiB, 48 in flight and 5% hedges | 0.73M to 1.45M (C, with 13% steal on the leader). No gain |
 | Compress the sections. Not built | An estimated quarter of the bytes, since most are random text. That is short of the target, and costs every group CPU |
@@ -128,8 +128,26 @@ One tenant submitted 10,000 synthetic jobs of 2 s. After 15 s, while the whole p
 | Real merges | 17,730 installed. A group's mean wait for a slot was 23 to 27 ms, and the longest of all 1.3 s |
 | Groups within every p99 limit | **2 of 8.** Lookup p99 was 35 to 161 ms (limit 50), and write p99 81 to 308 ms (250) |
 
-The misses also occurred before the sale and the burst. The two groups that passed had under 5% steal on every machine, and the two worst
+The misses also occurred before the sale and the burst. The two groups that passed had under 7% steal on every machine, and the two worst
 had 18 and 20% on one.
 
 Not shown: the real merges needed only about 30 slots, and the burst was synthetic. One merge was to be delayed by 180 s, but nothing confirms that it
 was. The active scheduler's samples were lost, so the fair shares were not checked beyond the wait above.
+
+## 5. The leader on loopback
+
+Eight nodes, three blob servers without replication and the generator shared one machine of 32 cores. The workload was `flash-sale-wide.json` at multiplier 2, with its 192
+shards, a backlog bound of 8M rows, and phases of 20, 20 and 30 s. The commits are `7f07ee1b`, which encodes entries once, and its parent.
+
+| In this order | Steal | Rows/s | p99 of write, lookup, range scan, ms | Leader's loop, cores | Nodes' CPU-seconds per million rows |
+|---|---|---|---|---|---|
+| Encoded, on another machine | 30 to 60% | About 400,000; abandoned | | | |
+| Encoded | 18% | 1,242,000 | 26,870, 690, 618 | 0.56 | 11.3 |
+| Parent | 0% | 1,847,000 | 11,092, 71, 110 | 0.68 | 10.0 |
+| Encoded | 1% | 1,848,000 | 6,947, 70, 123 | 0.70 | 9.8 |
+| Parent | 0% | 1,865,000 | 6,996, 61, 102 | 0.76 | 9.7 |
+| Encoded | 0% | 1,917,000 | 536, 47, 98 | 0.69 | 9.4 |
+
+Without the tunnel one leader takes 1.85 to 1.92M rows/s, with its loop 70% busy, and misses the write limit. So a faster network would move the limit to about the
+target and not far beyond it. **These runs show no clear gain from the encoding.** It stays because the leader's network threads on separate machines used 0.1 to 0.2 cores less with it in
+each of three comparisons. It costs one more copy of the uncommitted rows.
