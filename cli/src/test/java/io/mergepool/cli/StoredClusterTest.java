@@ -89,7 +89,7 @@ class StoredClusterTest {
     private static final String EDIT_VISITS = """
             ALTER TABLE visits DROP PARTITION (day = DATE '2026-01-01');
             ALTER TABLE visits ADD COLUMN page VARCHAR;
-            INSERT INTO visits VALUES ('2026-01-01', 2, 'home')""";
+            INSERT INTO visits VALUES ('2026-01-01', 2, '0f8fad5b-d9cb-469f-a165-70867728950e')""";
 
     @Test
     @EnabledIfSystemProperty(named = "mergepool.createStoredCluster", matches = "true")
@@ -132,7 +132,7 @@ class StoredClusterTest {
             assertThat(cluster.runSql(TENANT_NAME, "SELECT lsn, balance FROM accounts"))
                     .isEqualTo("lsn,balance\n7,26\n");
             assertThat(cluster.runSql(TENANT_NAME, "SELECT * FROM visits ORDER BY id"))
-                    .isEqualTo("day,id,page\n2026-01-01,2,home\n2026-01-02,3,\n");
+                    .isEqualTo("day,id,page\n2026-01-01,2,0f8fad5b-d9cb-469f-a165-70867728950e\n2026-01-02,3,\n");
             assertThat(listFiles(cluster, "documents")).anyMatch(file -> file.getSequenceOffset() > 0);
             assertThat(cluster.runSql(TENANT_NAME, """
                     SELECT left(body, 1) AS letter, count(*) AS row_count, max(id) AS id FROM documents
