@@ -36,8 +36,9 @@ As in `local_faults.py`, a fault lasts until its servers are healthy.
 |---|---|---|---|---|
 | `eee5151d` | 2 | 1,824,761 | 1.4 s, 2.1 s | **Failed:** two query gaps of 2.1 s (limit 2) |
 | `c41fc744` | 4 | 3,874,832 | 0.9 s, 0.7 s | Passed |
+| `b1a2af00` | 4 | 3,243,664 | 6.3 s, 1.0 s | **Failed:** one write gap of 6.3 s (limit 2), in the recovery from the outage of all servers |
 
-The first gap came 20 s after the load began. The leader's machine had no idle time and 12% steal, and the compiler took 0.4 to
+On 2 cores, the first gap came 20 s after the load began. The leader's machine had no idle time and 12% steal, and the compiler took 0.4 to
 0.7 cores on each node. The second came 33 s after the restart of all servers, while the last node took its shards; CPU samples
 are missing for it. Nothing was changed for either, and **the pass is on larger machines**, so 2-core nodes may still fail.
 
@@ -48,9 +49,28 @@ are missing for it. Nothing was changed for either, and **the pass is on larger 
 | Blob server, scheduler, executor, whole pool | 2 | 0.8 | 0.5 |
 | Power loss of all servers for 17 s | 77 | 44.4 | 44.1 |
 
-**The local write gap of 11 s** began at the response that ended the outage's own gap of 41.1 s, and queries resumed only 0.8 s after
-it ended. So one write was answered in the middle of a slow recovery, and the rest of that recovery counted as a gap without a fault. The
-record no longer exists, so whether that answer was a refusal is not known. The runs above had no such gap.
+In the last run the power losses hit the log leader and the blob leader. Its longest gaps in the rows of this table were 3.4 and 4.4 s, 1.5 and 10.5 s, 1.2 and 1.2 s,
+and 42.8 and 50.2 s.
+
+### The write gap after an outage of all servers (open)
+
+The last run reproduced the local gap of 11 s. Times are in seconds after the power loss.
+
+| Time | Event |
+|---|---|
+| 41.8 | A node leads the log stream |
+| 42.9 to 43.5 | Eight probe writes are acknowledged, although no node serves their shards yet |
+| 43.1 to 44.0 | The old leases are revoked, and the probe's shards get their owners |
+| 43.5 to 49.8 | No probe write is answered |
+| About 50.5 | The first query is answered |
+
+A leader accepts a few rows for silent owners, within their last room (`CreditPolicy`). That explains the early writes. The later ones appear to wait for
+credit from the new owners, which first replay the log; this follows from the timing and was not traced. So the recovery took 50 s, against a limit of 77, but the early writes divide
+it into two gaps, and the checker applies the limit for no fault to the second. The local gap had the same shape: it began at the end of the outage's own write gap, and ended
+0.8 s before the first query.
+
+Refusing the early writes would pass the check and help no client. Letting the leader use the old room until a new owner has replayed would close the gap, but
+changes admission, and was not built.
 
 ## 2. One tenant on 48 nodes
 
