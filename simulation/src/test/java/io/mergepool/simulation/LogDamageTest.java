@@ -4,6 +4,7 @@ import static io.mergepool.simulation.LogDamage.RECORD_KEY;
 import static io.mergepool.simulation.LogDamage.SLOT_PREFIX;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.common.ErrorCode;
@@ -431,6 +432,30 @@ class LogDamageTest {
         deleteObjects(bucket.listKeys(BucketLayout.getStreamPrefix(SimulatedCluster.GROUP_NAME, 0)));
 
         assertFailsOnNewNode(RECORD_KEY);
+    }
+
+    @Test
+    void opensShardWhoseOwnerFlushedAnEditBeforeItsFirstEntryWasLost() {
+        ShardId shard = ShardId.newBuilder().setTableId(2).build();
+        simulator.waitForResult(script.owner.host.createShard(shard, "tenant", "table", script.cluster.table.schema()));
+        simulator.waitForResult(script.owner.editor.createTable(shard, 1));
+        simulator.waitForResult(script.owner.editor.commitRequest(
+                shard,
+                script.owner.editor.createPartitionDrop(
+                        shard, OptionalLong.empty(), ScriptedCluster.createRequestId("truncation", 1))));
+        bucket.setFaultScript(request -> request.operation() != SimulatedBucket.Operation.GET
+                        && request.key().matches(".*/(slots|copies)/.*")
+                ? SimulatedBucket.Fault.FAIL
+                : SimulatedBucket.Fault.NONE);
+        var _ = script.owner.acquireShard(shard);
+        script.waitUntil(
+                () -> script.cluster.bucketChecker.getManifest(shard).getLog().getNextSlot() > 0);
+        script.owner.process.kill();
+        bucket.setFaultScript(_ -> SimulatedBucket.Fault.NONE);
+        script.restartOwner();
+
+        assertThatCode(() -> simulator.waitForResult(script.owner.acquireShard(shard)))
+                .doesNotThrowAnyException();
     }
 
     @Test

@@ -53,6 +53,7 @@ final class StreamAdmission {
                     && removedShardCount == removedCountBeforeRead) {
                 if (manifest.get().getLog().getNextSlot() > 0
                         && !hasAttachment(append.getShard())
+                        && !hasOnlyTableEdits(manifest.get())
                         && SafetyRule.STREAM_WITHOUT_FLUSHED_SHARD_IS_REFUSED.isEnforced()) {
                     term.confirmDamage(() -> result.completeExceptionally(createLostLogError(manifest.get())));
                 } else {
@@ -62,6 +63,11 @@ final class StreamAdmission {
                 refuseAppend(append, "its manifest does not confirm the attachment", result);
             }
         });
+    }
+
+    /** A shard's first owner may flush the table's edits before its own first entry is durable. */
+    private boolean hasOnlyTableEdits(Manifest manifest) {
+        return manifest.getFlushedSequence() == 0 && shards.containsKey(manifest.getShard());
     }
 
     private boolean hasAttachment(ShardId id) {
