@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import io.mergepool.common.ListenerOptions;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryUse;
@@ -42,6 +43,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 import picocli.CommandLine;
@@ -249,6 +252,37 @@ final class PostgresProtocolTest {
         runSql(observer, "ALTER TABLE t ADD COLUMN extra INT");
         assertState("40001", client::commit);
         assertThat(runSql(client, "SELECT v FROM t")).isEqualTo("0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE t DROP COLUMN v; ALTER TABLE t ADD COLUMN v INT",
+                "ALTER TABLE t RENAME COLUMN v TO w"
+            })
+    void checksNamesOfEveryStatementOfTransaction(String alterations) throws Exception {
+        client.setAutoCommit(false);
+        runSql(client, "INSERT INTO t (k) VALUES (1)");
+        runSql(client, "INSERT INTO t (k, v) VALUES (2, 5)");
+        for (String sql : Splitter.on("; ").split(alterations)) {
+            runSql(observer, sql);
+        }
+        assertState("40001", client::commit);
+        assertThat(runSql(client, "SELECT count(*) FROM t")).isEqualTo("0");
+    }
+
+    @Test
+    void refusesTransactionThatUsesOneNameForTwoColumns() throws Exception {
+        runSql(observer, "ALTER TABLE t ADD COLUMN w INT");
+        client.setAutoCommit(false);
+        runSql(client, "INSERT INTO t (k, v) VALUES (1, 5)");
+        runSql(observer, "ALTER TABLE t RENAME COLUMN v TO x");
+        runSql(observer, "ALTER TABLE t RENAME COLUMN w TO v");
+        assertState("40001", () -> {
+            runSql(client, "INSERT INTO t (k, v) VALUES (2, 6)");
+            client.commit();
+        });
+        assertThat(runSql(observer, "SELECT count(*) FROM t")).isEqualTo("0");
     }
 
     @Test

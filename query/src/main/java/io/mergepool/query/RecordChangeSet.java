@@ -44,7 +44,11 @@ public final class RecordChangeSet implements ChangeSet {
         memory.reserveBytes(addedBytes);
         sizeBytes += addedBytes;
         buffersByTableId
-                .computeIfAbsent(table.tableId(), _ -> new TableBuffer(table, new BatchBuffer(memory.createChild())))
+                .compute(
+                        table.tableId(),
+                        (_, buffer) -> buffer == null
+                                ? new TableBuffer(table, new BatchBuffer(memory.createChild()))
+                                : new TableBuffer(buffer.table().mergeNames(table), buffer.batches()))
                 .batches()
                 .addBatch(rows);
     }

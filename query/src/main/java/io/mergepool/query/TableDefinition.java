@@ -1,9 +1,15 @@
 package io.mergepool.query;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.ErrorReason;
+import io.mergepool.common.Identifiers;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.format.Column;
 import io.mergepool.format.TableSchema;
 import io.mergepool.protocol.SchemaMessage;
+import io.mergepool.query.value.ColumnNames;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -32,6 +38,31 @@ public record TableDefinition(
         return renameColumns(IntStream.range(0, names.size())
                 .mapToObj(index -> columnIndexes.get(index) ? names.get(index) : Column.createHiddenName(index))
                 .toList());
+    }
+
+    /**
+     * Returns a definition with the names that are visible in this one or in {@code other}, which has the same columns. Throws a CONFLICT
+     * if no version of the table can have them all.
+     */
+    public TableDefinition mergeNames(TableDefinition other) {
+        if (equals(other)) {
+            return this;
+        }
+        List<String> otherNames = other.listColumnNames();
+        List<String> names = Streams.zip(
+                        listColumnNames().stream(),
+                        otherNames.stream(),
+                        (first, second) -> Column.isVisibleName(first) ? first : second)
+                .toList();
+        if (!Identifiers.isSameName(name, other.name)
+                || !ColumnNames.containsNames(names, otherNames)
+                || names.stream().map(Identifiers::normalizeName).distinct().count() < names.size()) {
+            throw new MergepoolException(
+                    ErrorCode.RETRY_LATER,
+                    ErrorReason.CONFLICT,
+                    "Table %s was altered during the transaction".formatted(name));
+        }
+        return (version <= other.version ? this : other).renameColumns(names);
     }
 
     /** Returns this definition with {@code columnNames}, which its leading columns once had. Further columns are hidden. */

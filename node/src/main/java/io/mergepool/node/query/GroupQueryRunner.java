@@ -67,7 +67,10 @@ public final class GroupQueryRunner implements QueryRunner {
     @Override
     public BatchIterator executeQuery(PlanNode plan, QueryOptions options) {
         return runOnOwners(
-                options.tenantName(), options.timeout(), usedTime -> engine.executeQuery(plan, options, usedTime));
+                options.tenantName(),
+                options.sql(),
+                options.timeout(),
+                usedTime -> engine.executeQuery(plan, options, usedTime));
     }
 
     @Override
@@ -77,6 +80,7 @@ public final class GroupQueryRunner implements QueryRunner {
                     Iterator<StartedQuery> firstAttempt = List.of(query).iterator();
                     return runOnOwners(
                             options.tenantName(),
+                            options.sql(),
                             options.timeout(),
                             usedTime -> firstAttempt.hasNext()
                                     ? firstAttempt.next().awaitResult()
@@ -102,6 +106,7 @@ public final class GroupQueryRunner implements QueryRunner {
         }
         TableStatistics statistics = runOnOwners(
                 table.tenantName(),
+                "",
                 Futures.REQUEST_TIMEOUT,
                 _ -> engine.readStatistics(table, Futures.REQUEST_TIMEOUT));
         Duration lifetime = Duration.ofMillis(
@@ -113,7 +118,7 @@ public final class GroupQueryRunner implements QueryRunner {
     }
 
     /** {@code attempt} receives the part of {@code queryTimeout} that earlier attempts have used. */
-    private <T> T runOnOwners(String tenantName, Duration queryTimeout, Function<Duration, T> attempt) {
+    private <T> T runOnOwners(String tenantName, String sql, Duration queryTimeout, Function<Duration, T> attempt) {
         Stopwatch stopwatch = Stopwatch.createStarted();
         QueryRetryWindow window = new QueryRetryWindow(queryTimeout);
         boolean hasWaitedInFull = false;
@@ -141,20 +146,25 @@ public final class GroupQueryRunner implements QueryRunner {
                                     .formatted(Futures.REQUEST_TIMEOUT.toSeconds(), error.getMessage()),
                             error);
                 }
-                // The refresh is not awaited, so the deadline applies even while the store is unreachable.
-                var _ = catalog.refreshSnapshot();
-                tenantRefresher.accept(tenantName);
-                int waiterCount = Math.min(MAX_RESUME_INTERVAL_COUNT, catalog.getWaiterCount());
-                // Some of the waiting queries are due soon, and the first to succeed wakes the others.
-                hasWaitedInFull = !QueryBackoff.awaitAttempt(
-                        retryIndex,
-                        delay -> catalog.awaitChange(delay).join(),
-                        catalog::getWaiterCount,
-                        ThreadLocalRandom.current());
-                if (!hasWaitedInFull) {
-                    Uninterruptibles.sleepUninterruptibly(RESUME_INTERVAL.multipliedBy(
-                            ThreadLocalRandom.current().nextInt(waiterCount + 1)));
+                // Operators must see and be able to cancel a query between its attempts too.
+                RunningStatement waitingQuery = engine.registerStatement(tenantName, sql);
+                try (waitingQuery) {
+                    // The refresh is not awaited, so the deadline applies even while the store is unreachable.
+                    var _ = catalog.refreshSnapshot();
+                    tenantRefresher.accept(tenantName);
+                    int waiterCount = Math.min(MAX_RESUME_INTERVAL_COUNT, catalog.getWaiterCount());
+                    // Some of the waiting queries are due soon, and the first to succeed wakes the others.
+                    hasWaitedInFull = !QueryBackoff.awaitAttempt(
+                            retryIndex,
+                            delay -> catalog.awaitChange(delay).join(),
+                            catalog::getWaiterCount,
+                            ThreadLocalRandom.current());
+                    if (!hasWaitedInFull) {
+                        Uninterruptibles.sleepUninterruptibly(RESUME_INTERVAL.multipliedBy(
+                                ThreadLocalRandom.current().nextInt(waiterCount + 1)));
+                    }
                 }
+                waitingQuery.checkNotCancelled();
             }
         }
     }

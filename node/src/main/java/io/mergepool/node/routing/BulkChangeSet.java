@@ -81,8 +81,11 @@ final class BulkChangeSet implements ChangeSet {
         if (rows.rowCount() == 0) {
             return;
         }
-        emptyWritesByTableId.computeIfAbsent(
-                table.tableId(), _ -> new TableRows(table, RowBatches.selectRows(rows, new int[0], 0)));
+        emptyWritesByTableId.compute(
+                table.tableId(),
+                (_, write) -> write == null
+                        ? new TableRows(table, RowBatches.selectRows(rows, new int[0], 0))
+                        : new TableRows(write.table().mergeNames(table), write.rows()));
         int sliceRowCount =
                 Math.clamp(SLICE_BYTES * rows.rowCount() / RowBatches.estimateSizeBytes(rows), 1, rows.rowCount());
         for (int start = 0; start < rows.rowCount(); start += sliceRowCount) {
