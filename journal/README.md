@@ -111,6 +111,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [Results up to release 0.3.0](results-0.3.0.md)
 - [The baseline](baseline.md)
 - [Runs of the flash sales with the group log and key indexes](flash-sale-runs.md)
+- [Runs of the large flash sale for release 0.4.0](flash-sale-runs-0.4.0.md)
 - [Latency on separate machines](scale-out.md)
 - [One tenant on 48 and 100 nodes](large-groups.md)
 - [Endurance](endurance.md)
