@@ -1,7 +1,9 @@
 # `query cancel` misses a query between two attempts
 
-**Found by:** one failure of `TenantIsolationTest.listsAndCancelsOnlyTheTenantsOwnQueries`, whose query was listed and then was not. The cause is from reading.
+**Found by:** reading, after one failure of `TenantIsolationTest.listsAndCancelsOnlyTheTenantsOwnQueries`.
 
-**Cause:** Only an attempt was registered. A query that waited for its next one, as after a table's creation, was neither listed nor cancelled.
+**Cause:** Only an attempt was registered. A query that waited for its next one was neither listed nor cancelled.
 
 **Fix:** It is registered during that wait too. No test forces the wait.
+
+**Wrong guess:** That gap was taken for the cause of the failure. More probably the test had seen the planner's statistics query, which is listed too, and cancelled during the rest of planning. It now waits for its own SQL text.

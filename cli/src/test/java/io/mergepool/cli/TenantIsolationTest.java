@@ -117,9 +117,8 @@ class TenantIsolationTest {
                     CompletableFuture.supplyAsync(() -> owner.queryRows(sql), Thread.ofPlatform()::start);
             TestCluster.waitUntil(
                     "the query runs",
-                    () -> selectQueries(owner, QuerySelection.getDefaultInstance())
-                                    .getQueriesCount()
-                            > 0);
+                    () -> selectQueries(owner, QuerySelection.getDefaultInstance()).getQueriesList().stream()
+                            .anyMatch(query -> query.getSql().equals(sql)));
 
             assertThat(selectQueries(other, cancellation).getQueriesList()).isEmpty();
             assertRefused(() -> selectQueries(

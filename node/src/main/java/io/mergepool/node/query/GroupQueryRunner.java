@@ -106,7 +106,7 @@ public final class GroupQueryRunner implements QueryRunner {
         }
         TableStatistics statistics = runOnOwners(
                 table.tenantName(),
-                "",
+                "(statistics of " + table.name() + ")",
                 Futures.REQUEST_TIMEOUT,
                 _ -> engine.readStatistics(table, Futures.REQUEST_TIMEOUT));
         Duration lifetime = Duration.ofMillis(
