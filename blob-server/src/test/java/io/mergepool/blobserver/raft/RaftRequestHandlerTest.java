@@ -71,6 +71,8 @@ final class RaftRequestHandlerTest {
         RandomGenerator random = new SplittableRandom(1);
         TermIndex lastEntry = null;
         int grantedCount = 0;
+        // Follows the time in which the vote's thread wakes up, so that both requests win on any machine.
+        long minDelayNanos = 0;
         for (long term = 1; term < 2L * RACE_COUNT; term += 2) {
             assertThat(isAcknowledged(member.handleRequest(createAppend(term, lastEntry))))
                     .isTrue();
@@ -78,7 +80,8 @@ final class RaftRequestHandlerTest {
             PeerRequest append = createAppend(term, lastEntry);
 
             CompletableFuture<ByteString> vote = member.handleRequest(createVoteRequest(term + 1, lastEntry));
-            for (long endNanos = System.nanoTime() + random.nextLong(100_000); System.nanoTime() < endNanos; ) {
+            for (long endNanos = System.nanoTime() + minDelayNanos + random.nextLong(100_000);
+                    System.nanoTime() < endNanos; ) {
                 Thread.onSpinWait();
             }
             boolean isAcknowledged = isAcknowledged(member.handleRequest(append));
@@ -91,6 +94,7 @@ final class RaftRequestHandlerTest {
                     .isFalse();
             lastEntry = isAcknowledged ? getSuccessor(term, lastEntry) : lastEntry;
             grantedCount += isGranted ? 1 : 0;
+            minDelayNanos = Math.max(0, minDelayNanos + (isGranted ? -20_000 : 20_000));
         }
         assertThat(grantedCount).isPositive();
     }
