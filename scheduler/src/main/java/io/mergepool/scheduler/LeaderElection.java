@@ -145,7 +145,8 @@ final class LeaderElection {
         } else if (loop.getNanoTime() - unreadableSinceNanos >= UNREADABLE_LEASE_TIMEOUT.toNanos()) {
             LOGGER.warn("Replacing the unreadable leadership lease: key={}", LEASE_KEY);
             LeaseRecord revoked = LeaseRecord.newBuilder().setIsRevoked(true).build();
-            var _ = store.writeConditionally(LEASE_KEY, StoredMessages.encodeMessage(revoked), unreadable.etag());
+            var _ = store.writeConditionally(
+                    LEASE_KEY, StoredMessages.encodeMessage(LEASE_KEY, revoked), unreadable.etag());
         }
     }
 

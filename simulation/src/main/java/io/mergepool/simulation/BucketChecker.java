@@ -183,7 +183,7 @@ final class BucketChecker implements SimulatedBucket.Listener {
 
     private void recordLoggedDrops(String key, byte[] body) {
         Matcher matcher = SLOT_KEY.matcher(key);
-        if (!matcher.matches() || body.length == StoredMessages.ENVELOPE_BYTES) {
+        if (!matcher.matches() || body.length == StoredMessages.FENCE_BYTES) {
             return;
         }
         SlotDrops drops = new SlotDrops(matcher.group(2), ArrayListMultimap.create());
@@ -433,8 +433,7 @@ final class BucketChecker implements SimulatedBucket.Listener {
     /** Returns the objects other than live files, manifests, their version records, leases and fences. */
     List<String> listGarbage() {
         return bucket.getContents().list("").join().stream()
-                .filter(object ->
-                        !(object.key().contains("/wal/") && object.sizeBytes() == StoredMessages.ENVELOPE_BYTES))
+                .filter(object -> !(object.key().contains("/wal/") && object.sizeBytes() == StoredMessages.FENCE_BYTES))
                 .map(ObjectSummary::key)
                 .filter(key -> !historiesByKey.containsKey(key.replaceFirst("/version$", "/manifest")))
                 .filter(key -> !isStreamState(key))

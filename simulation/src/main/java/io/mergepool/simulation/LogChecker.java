@@ -39,7 +39,7 @@ final class LogChecker implements SimulatedBucket.Listener {
     public void handleWrite(String key, byte[] body) {
         String slotKey = LogDamage.getSlotKey(key);
         if (slotKey.startsWith(LogDamage.SLOT_PREFIX)) {
-            if (body.length > StoredMessages.ENVELOPE_BYTES) {
+            if (body.length > StoredMessages.FENCE_BYTES) {
                 uncheckedSlotsByKey.putIfAbsent(slotKey, SlotCodec.decodeSlot(key, body));
             }
         } else if (key.equals(LogDamage.RECORD_KEY)) {

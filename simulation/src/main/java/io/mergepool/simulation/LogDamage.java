@@ -135,7 +135,7 @@ final class LogDamage implements SimulatedBucket.Listener {
                 .filter(record -> record.getTerm() < lastTerm)
                 .findFirst()
                 .ifPresent(record -> replaceObjects(
-                        List.of(RECORD_KEY), Optional.of(StoredMessages.encodeMessage(record)), duration));
+                        List.of(RECORD_KEY), Optional.of(StoredMessages.encodeMessage(RECORD_KEY, record)), duration));
     }
 
     /** Damages both objects of one of the last slots that the record or a later slot proves to be committed. */

@@ -101,7 +101,8 @@ final class ManifestDamage implements SimulatedBucket.Listener {
         bucket.getContents()
                 .put(
                         BucketLayout.getManifestKey(manifest.getShard()),
-                        ByteBuffer.wrap(StoredMessages.encodeMessage(manifest)))
+                        ByteBuffer.wrap(StoredMessages.encodeMessage(
+                                BucketLayout.getManifestKey(manifest.getShard()), manifest)))
                 .join();
     }
 }

@@ -94,9 +94,11 @@ final class DerivedDataTest {
                 name, script.cluster.bucket.readObject(name).orElseThrow(), VisibilityCheckpoint.parser());
         script.putObject(
                 name,
-                StoredMessages.encodeMessage(checkpoint.toBuilder()
-                        .setSequence(script.getManifest().getFlushedSequence())
-                        .build()));
+                StoredMessages.encodeMessage(
+                        name,
+                        checkpoint.toBuilder()
+                                .setSequence(script.getManifest().getFlushedSequence())
+                                .build()));
 
         moveShard(DerivedDataFault.NONE);
 

@@ -290,7 +290,9 @@ class GroupLogTest {
         SimulatedNode refused = script.cluster.startNode("third");
         for (int version = 1; version < 6; version++) {
             script.putObject(
-                    key, StoredMessages.encodeMessage(lease.setVersion(version).build()));
+                    key,
+                    StoredMessages.encodeVersion4Message(
+                            lease.setVersion(version).build()));
             simulator.advanceTime(Duration.ofSeconds(1));
         }
 
@@ -321,7 +323,8 @@ class GroupLogTest {
         for (int version = 1; version < 6; version++) {
             script.putObject(
                     prefix + "old",
-                    StoredMessages.encodeMessage(lease.setVersion(version).build()));
+                    StoredMessages.encodeVersion4Message(
+                            lease.setVersion(version).build()));
             simulator.advanceTime(Duration.ofSeconds(1));
         }
 

@@ -66,7 +66,7 @@ class LedgerExpiryTest {
         simulator.waitForResult(script.owner.host.releaseShard(SHARD));
         script.putObject(
                 BucketLayout.getManifestKey(SHARD),
-                StoredMessages.encodeMessage(script.getManifest().toBuilder()
+                StoredMessages.encodeVersion4Message(script.getManifest().toBuilder()
                         .addProducers(ProducerState.newBuilder()
                                 .setProducerHash(LedgerStates.hashProducerId(producerId))
                                 .setBatchNumber(batchNumber))

@@ -297,7 +297,8 @@ class LogDamageTest {
     void reportsLossOfAdoptedSlotWhoseOtherKeyHoldsFence(boolean isCopyFenced) {
         String slotKey = crashWithUnflushedRows(Duration.ZERO).getLast();
         String copyKey = LogDamage.getCopyKey(slotKey);
-        script.putObject(isCopyFenced ? copyKey : slotKey, StoredMessages.encodeMessage(LogSlot.getDefaultInstance()));
+        script.putObject(
+                isCopyFenced ? copyKey : slotKey, StoredMessages.encodeVersion4Message(LogSlot.getDefaultInstance()));
         script.acquireOnNewNode("successor");
         assertThat(script.queryRows()).isEqualTo(script.expectedRows);
         script.owner.process.kill();
@@ -340,6 +341,15 @@ class LogDamageTest {
     }
 
     @DetectsRemoval(SafetyRule.SLOT_HOLDS_ITS_OWN_SECTIONS)
+    void reportsSlotOfEarlierFormatVersionWithContentOfAnother() {
+        List<String> keys = crashWithLogOfFormatVersion2();
+
+        assertFailsUntilRestored(
+                keys.get(10),
+                () -> replaceSlot(keys.get(10), bucket.readObject(keys.get(9)).orElseThrow()));
+    }
+
+    @Test
     void reportsSlotWithContentOfAnother() {
         List<String> keys = crashWithUnflushedRows(Duration.ZERO);
 
@@ -356,7 +366,7 @@ class LogDamageTest {
                     StoredMessages.decodeMessage(key, bucket.readObject(key).orElseThrow(), LogSlot.parser());
             script.putObject(
                     key,
-                    StoredMessages.encodeMessage(
+                    StoredMessages.encodeVersion4Message(
                             slot.toBuilder().clearCommittedEndSlot().build()));
         }
         return keys;
@@ -377,7 +387,7 @@ class LogDamageTest {
         checksum.update(2);
         script.putObject(
                 BucketLayout.getSlotKey(lastKey.substring(0, lastKey.lastIndexOf('-') + 1), endSlot),
-                ByteBuffer.allocate(StoredMessages.ENVELOPE_BYTES)
+                ByteBuffer.allocate(StoredMessages.FENCE_BYTES)
                         .put((byte) 2)
                         .putInt((int) checksum.getValue())
                         .array());
@@ -651,19 +661,19 @@ class LogDamageTest {
         script.owner.process.kill();
         script.putObject(
                 BucketLayout.getLeasePrefix(SimulatedCluster.GROUP_NAME) + "old",
-                StoredMessages.encodeMessage(LeaseRecord.newBuilder()
+                StoredMessages.encodeVersion4Message(LeaseRecord.newBuilder()
                         .setHolderId("old")
                         .setIsRevoked(true)
                         .build()));
         script.putObject(
                 BucketLayout.getManifestKey(SHARD),
-                StoredMessages.encodeMessage(script.getManifest().toBuilder()
+                StoredMessages.encodeVersion4Message(script.getManifest().toBuilder()
                         .clearLog()
                         .setOwnerId("old")
                         .build()));
         deleteObjects(List.of(BucketLayout.getManifestVersionKey(SHARD)));
         String prefix = BucketLayout.getLogPrefix("old");
-        byte[] slot = StoredMessages.encodeMessage(WalObject.newBuilder()
+        byte[] slot = StoredMessages.encodeVersion4Message(WalObject.newBuilder()
                 .addSections(WalSection.newBuilder().setShard(SHARD))
                 .build());
         for (int index = 1; index <= 16; index++) {

@@ -281,13 +281,15 @@ final class ScriptedCluster {
         Manifest manifest = getManifest();
         putObject(
                 BucketLayout.getManifestKey(SHARD),
-                StoredMessages.encodeMessage(LedgerStates.setLedger(
-                        manifest,
-                        LedgerStates.addRequests(
-                                manifest.getLedger(),
-                                requestIds.stream()
-                                        .map(LedgerStates::createRequest)
-                                        .toList()))));
+                StoredMessages.encodeMessage(
+                        BucketLayout.getManifestKey(SHARD),
+                        LedgerStates.setLedger(
+                                manifest,
+                                LedgerStates.addRequests(
+                                        manifest.getLedger(),
+                                        requestIds.stream()
+                                                .map(LedgerStates::createRequest)
+                                                .toList()))));
         simulator.waitForResult(owner.acquireShard(SHARD));
     }
 

@@ -64,10 +64,12 @@ class SenderFenceTest {
         LeaseRecord lease = StoredMessages.decodeMessage(leaseKey, body, LeaseRecord.parser());
         script.putObject(
                 leaseKey,
-                StoredMessages.encodeMessage(lease.toBuilder()
-                        .setVersion(lease.getVersion() + 1)
-                        .setIsRevoked(true)
-                        .build()));
+                StoredMessages.encodeMessage(
+                        leaseKey,
+                        lease.toBuilder()
+                                .setVersion(lease.getVersion() + 1)
+                                .setIsRevoked(true)
+                                .build()));
     }
 
     @DetectsRemoval({SafetyRule.RECEIVER_REFUSES_REVOKED_SENDER, SafetyRule.EXPIRED_STAMP_REQUIRES_LEASE_READ})

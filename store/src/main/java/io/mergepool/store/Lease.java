@@ -246,7 +246,7 @@ public final class Lease {
                 .build();
         List<CompletableFuture<Void>> updates = takeUnsentUpdates();
 
-        var _ = store.writeLease(key, StoredMessages.encodeMessage(written), expectedEtag)
+        var _ = store.writeLease(key, StoredMessages.encodeMessage(key, written), expectedEtag)
                 .whenComplete((write, error) -> loop.execute(() -> {
                     isWriting = false;
                     if (error == null && write.result().isApplied()) {

@@ -73,7 +73,7 @@ public final class LeaseObserver {
                     Math.min(MAX_EXCUSED_SILENCE.toNanos(), excusedNanos + unchangedNanos - latest.unchangedNanos()));
         }
         latestNanos = nowNanos;
-        boolean isDamaged = !StoredMessages.hasValidChecksum(object.body());
+        boolean isDamaged = StoredMessages.isDamaged(key, object.body());
         LeaseRecord lease = isDamaged
                 ? LeaseRecord.getDefaultInstance()
                 : StoredMessages.decodeMessage(key, object.body(), LeaseRecord.parser());

@@ -88,7 +88,8 @@ class LeaseTest {
     void expiresLeaseAfterItsHoldersTimeout(long timeoutMillis, long expiryMillis, long abandonmentMillis) {
         LeaseRecord record =
                 LeaseRecord.newBuilder().setTimeoutMillis(timeoutMillis).build();
-        bucket.put(KEY, ByteBuffer.wrap(StoredMessages.encodeMessage(record))).join();
+        bucket.put(KEY, ByteBuffer.wrap(StoredMessages.encodeMessage(KEY, record)))
+                .join();
         LeaseObserver observer = new LeaseObserver(
                 new RetryingStore(bucket, loop, new SplittableRandom(1)), loop, KEY, LeaseConfiguration.DEFAULT);
 
@@ -131,7 +132,7 @@ class LeaseTest {
         bucket.put(
                         KEY,
                         ByteBuffer.wrap(StoredMessages.encodeMessage(
-                                LeaseRecord.newBuilder().setIsRevoked(true).build())))
+                                KEY, LeaseRecord.newBuilder().setIsRevoked(true).build())))
                 .join();
         CompletableFuture<Void> update = holder.storeNodeState(NodeLeaseState.getDefaultInstance(), true);
         loop.advanceTime(Duration.ofSeconds(1));
@@ -177,7 +178,7 @@ class LeaseTest {
     @Test
     void rejectsEverySingleByteChangeOfStoredRecord() {
         byte[] body = StoredMessages.encodeMessage(
-                LeaseRecord.newBuilder().setHolderId("holder").build());
+                KEY, LeaseRecord.newBuilder().setHolderId("holder").build());
         for (int index = 0; index < body.length; index++) {
             byte[] damaged = body.clone();
             damaged[index] ^= 1;
@@ -214,7 +215,7 @@ class LeaseTest {
     void reportsAddressOnlyOfHolderThatWritesToThisBucket() {
         LeaseRecord.Builder record =
                 LeaseRecord.newBuilder().setHolderId("holder").setAddress("holder:1");
-        bucket.put(KEY, ByteBuffer.wrap(StoredMessages.encodeMessage(record.build())))
+        bucket.put(KEY, ByteBuffer.wrap(StoredMessages.encodeMessage(KEY, record.build())))
                 .join();
         Lease contender = createLease("contender");
         var _ = contender.acquire();
@@ -224,7 +225,7 @@ class LeaseTest {
         bucket.put(
                         KEY,
                         ByteBuffer.wrap(StoredMessages.encodeMessage(
-                                record.setVersion(1).build())))
+                                KEY, record.setVersion(1).build())))
                 .join();
         loop.advanceTime(Duration.ofSeconds(1));
 

@@ -155,7 +155,7 @@ final class RetryingStoreTest {
 
     @Test
     void delaysTakingLeaseWhileThrottled() {
-        bucket.put("lease", ByteBuffer.wrap(StoredMessages.encodeMessage(LeaseRecord.getDefaultInstance())))
+        bucket.put("lease", ByteBuffer.wrap(StoredMessages.encodeMessage("lease", LeaseRecord.getDefaultInstance())))
                 .join();
         LeaseObserver observer = new LeaseObserver(store, loop, "lease", LeaseConfiguration.DEFAULT);
         writeError = throttlingError;

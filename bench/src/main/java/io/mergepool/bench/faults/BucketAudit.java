@@ -17,7 +17,6 @@ import io.mergepool.protocol.StoreLocation;
 import io.mergepool.protocol.StreamRecord;
 import io.mergepool.protocol.TableReference;
 import io.mergepool.protocol.TenantLedger;
-import io.mergepool.protocol.WalObject;
 import io.mergepool.store.ObjectStore;
 import io.mergepool.store.S3ObjectStore;
 import io.mergepool.store.StoreOptions;
@@ -33,7 +32,6 @@ import java.util.stream.Stream;
 /** Checks that a drained cluster's bucket holds intact live files, metadata and fences, and nothing else. */
 public final class BucketAudit {
     private static final double COLLECTION_TIMEOUT_SECONDS = 90;
-    private static final int FENCE_BYTES = StoredMessages.encodeMessage(WalObject.getDefaultInstance()).length;
 
     private BucketAudit() {}
 
@@ -88,7 +86,7 @@ public final class BucketAudit {
                 .collect(Collectors.toSet());
         return store.list("").join().stream()
                 .filter(object -> object.key().contains("/wal/")
-                        ? object.sizeBytes() != FENCE_BYTES && !isStreamState(store, object.key())
+                        ? object.sizeBytes() != StoredMessages.FENCE_BYTES && !isStreamState(store, object.key())
                         : object.key().contains("/files/") && !liveNames.contains(object.key()))
                 .map(ObjectStore.ObjectSummary::key)
                 .toList();
@@ -120,7 +118,7 @@ public final class BucketAudit {
 
     private static Stream<LogCheckpoint> readFirstCheckpoint(ObjectStore store, String streamPrefix) {
         return store.list(streamPrefix + "slots/").join().stream()
-                .filter(slot -> slot.sizeBytes() != FENCE_BYTES)
+                .filter(slot -> slot.sizeBytes() != StoredMessages.FENCE_BYTES)
                 .limit(1)
                 .flatMap(slot -> readMessage(store, slot.key(), LogSlot.parser()).stream())
                 .map(LogSlot::getCheckpoint);

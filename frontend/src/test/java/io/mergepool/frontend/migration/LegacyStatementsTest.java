@@ -80,7 +80,7 @@ class LegacyStatementsTest {
                 .setExpiryMillis(1)
                 .setCompletedRowCount(9)
                 .build();
-        bucket.put(RECORD_KEY, ByteBuffer.wrap(StoredMessages.encodeMessage(expired)))
+        bucket.put(RECORD_KEY, ByteBuffer.wrap(StoredMessages.encodeVersion4Message(expired)))
                 .join();
         assertThat(statements.findRowCount("shop", TENANT_ID, REQUEST_ID)).isEmpty();
     }

@@ -250,7 +250,7 @@ public final class Catalog implements AutoCloseable {
                         updateIds.subList(Math.max(0, updateIds.size() + 1 - RETAINED_UPDATE_COUNT), updateIds.size()))
                 .addUpdateIds(updateId)
                 .build();
-        return store.writeConditionally(key, StoredMessages.encodeMessage(updated), base.getEtag())
+        return store.writeConditionally(key, StoredMessages.encodeMessage(key, updated), base.getEtag())
                 .thenCompose(result -> {
                     StoredCatalog stored = decodeCatalog(result.current());
                     return result.isApplied()

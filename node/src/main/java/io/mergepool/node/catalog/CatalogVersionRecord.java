@@ -9,6 +9,7 @@ import io.mergepool.store.RetryingStore;
 import io.mergepool.store.StoredMessages;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,8 +45,11 @@ final class CatalogVersionRecord {
     CompletableFuture<Long> readVersion(long expectedVersion) {
         return store.getWithFallback(
                         key,
-                        attributes ->
-                                Optional.of(encodeVersion(expectedVersion)).filter(attributes::matchesBody))
+                        attributes -> Stream.of(
+                                        encodeVersion(expectedVersion),
+                                        StoredMessages.encodeVersion4Message(createContent(expectedVersion)))
+                                .filter(attributes::matchesBody)
+                                .findFirst())
                 .thenApply(this::acceptObject);
     }
 
@@ -59,9 +63,12 @@ final class CatalogVersionRecord {
                 .thenCompose(_ -> raiseVersion(version));
     }
 
-    private static byte[] encodeVersion(long version) {
-        return StoredMessages.encodeMessage(
-                CatalogVersion.newBuilder().setVersion(version).build());
+    private byte[] encodeVersion(long version) {
+        return StoredMessages.encodeMessage(key, createContent(version));
+    }
+
+    private static CatalogVersion createContent(long version) {
+        return CatalogVersion.newBuilder().setVersion(version).build();
     }
 
     private long acceptObject(Optional<StoredObject> object) {

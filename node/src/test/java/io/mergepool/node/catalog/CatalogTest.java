@@ -100,10 +100,12 @@ class CatalogTest {
         // An object that ends with its own CRC32C has only 65,536 possible checksums.
         Map<Integer, byte[]> bodiesByChecksum = new HashMap<>();
         for (int version = 1 << 20; ; version++) {
-            byte[] body = StoredMessages.encodeMessage(GroupCatalog.newBuilder()
-                    .setVersion(version)
-                    .addUpdateIds(new SplittableRandom(version).nextLong())
-                    .build());
+            byte[] body = StoredMessages.encodeMessage(
+                    key,
+                    GroupCatalog.newBuilder()
+                            .setVersion(version)
+                            .addUpdateIds(new SplittableRandom(version).nextLong())
+                            .build());
             byte[] earlierBody = bodiesByChecksum.put(ObjectChecksums.compute(ByteBuffer.wrap(body)), body);
             if (earlierBody != null) {
                 store.putIfMatch(

@@ -74,9 +74,11 @@ final class ReservationStore {
             if (reservations.equals(previous)) {
                 return CompletableFuture.completedFuture(null);
             }
-            byte[] body = StoredMessages.encodeMessage(PoolReservations.newBuilder()
-                    .addAllReservations(reservations)
-                    .build());
+            byte[] body = StoredMessages.encodeMessage(
+                    KEY,
+                    PoolReservations.newBuilder()
+                            .addAllReservations(reservations)
+                            .build());
             return store.writeConditionally(
                             KEY, body, object.map(StoredObject::etag).orElse(null))
                     .thenCompose(result -> result.isApplied()

@@ -74,7 +74,8 @@ final class UsageStore {
 
     private CompletableFuture<Void> writeHour(Hour hour) {
         hour.isDirty = false;
-        return store.writeConditionally(hour.key, StoredMessages.encodeMessage(hour.totals.toMessage()), hour.etag)
+        return store.writeConditionally(
+                        hour.key, StoredMessages.encodeMessage(hour.key, hour.totals.toMessage()), hour.etag)
                 .thenCompose(result -> {
                     hour.etag = result.current().map(StoredObject::etag).orElse(null);
                     return result.isApplied() ? CompletableFuture.completedFuture(null) : writeHour(hour);

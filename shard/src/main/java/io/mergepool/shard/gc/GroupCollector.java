@@ -59,11 +59,9 @@ public final class GroupCollector {
 
     /** Records that {@code shard} is about to be dropped, so that its files are found whichever node survives. */
     public CompletableFuture<Void> createDropMarker(ShardId shard) {
+        String key = markerPrefix + BucketLayout.formatShard(shard);
         return context.store
-                .put(
-                        markerPrefix + BucketLayout.formatShard(shard),
-                        ByteBuffer.wrap(StoredMessages.encodeMessage(shard)),
-                        TransferClass.CONTROL)
+                .put(key, ByteBuffer.wrap(StoredMessages.encodeMessage(key, shard)), TransferClass.CONTROL)
                 .thenRun(() -> passCountUntilListing = 0);
     }
 

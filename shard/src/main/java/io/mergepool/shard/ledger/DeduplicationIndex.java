@@ -159,7 +159,7 @@ public final class DeduplicationIndex {
         Map<Long, LedgerState> storedStates = Maps.transformValues(states, CompletableFuture::join);
         String name = store.createObjectName();
         return HostContext.combineFutures(states.values())
-                .thenCompose(_ -> store.computeInBackground(() -> encodeCheckpoint(storedStates)))
+                .thenCompose(_ -> store.computeInBackground(() -> encodeCheckpoint(name, storedStates)))
                 .thenCompose(body -> {
                     checkpointBytes = body.length;
                     return store.writeObject(name, body);
@@ -167,12 +167,12 @@ public final class DeduplicationIndex {
                 .thenApply(_ -> adoptCheckpoint(name, storedStates, requests));
     }
 
-    private static byte[] encodeCheckpoint(Map<Long, LedgerState> states) {
+    private static byte[] encodeCheckpoint(String name, Map<Long, LedgerState> states) {
         IndexCheckpoint.Builder checkpoint = IndexCheckpoint.newBuilder();
         Maps.filterValues(states, LedgerStates::hasExpiringEntries)
                 .forEach((tenantHash, state) -> checkpoint.addLedgers(
                         TenantLedger.newBuilder().setTenantHash(tenantHash).setState(state)));
-        return StoredMessages.encodeMessage(checkpoint.build());
+        return StoredMessages.encodeMessage(name, checkpoint.build());
     }
 
     private List<String> adoptCheckpoint(

@@ -66,7 +66,8 @@ final class LedgerRuns {
             }
             block.addKeys(key).addValues(value);
             if (block.getKeysCount() == blockEntryCount || cursors.isEmpty()) {
-                body.writeBytes(StoredMessages.encodeMessage(block.build()));
+                body.writeBytes(StoredMessages.encodeMessage(
+                        formatBlockName(template, run.getBlockEndOffsetsCount()), block.build()));
                 run.addBlockFirstKeys(block.getKeys(0))
                         .addBlockEndOffsets(body.size())
                         .setEntryCount(run.getEntryCount() + block.getKeysCount());
@@ -82,8 +83,12 @@ final class LedgerRuns {
         return blockIndex == 0 ? 0 : run.getBlockEndOffsets(blockIndex - 1);
     }
 
-    static LedgerEntries decodeBlock(LedgerRun run, byte[] block) {
-        return StoredMessages.decodeMessage(run.getName(), block, LedgerEntries.parser());
+    private static String formatBlockName(LedgerRun run, int blockIndex) {
+        return run.getName() + "#" + blockIndex;
+    }
+
+    static LedgerEntries decodeBlock(LedgerRun run, int blockIndex, byte[] block) {
+        return StoredMessages.decodeMessage(formatBlockName(run, blockIndex), block, LedgerEntries.parser());
     }
 
     /** Decodes one block at a time. Throws CORRUPT_DATA at once if {@code body} is damaged. */
@@ -93,7 +98,7 @@ final class LedgerRuns {
         }
         return IntStream.range(0, run.getBlockEndOffsetsCount())
                 .mapToObj(index -> decodeBlock(
-                        run, Arrays.copyOfRange(body, getBlockStart(run, index), run.getBlockEndOffsets(index))))
+                        run, index, Arrays.copyOfRange(body, getBlockStart(run, index), run.getBlockEndOffsets(index))))
                 .iterator();
     }
 

@@ -78,7 +78,7 @@ public final class LedgerStore {
                     objectKey -> context.environment
                             .store()
                             .getRange(objectKey, start, run.getBlockEndOffsets(blockIndex) - start)
-                            .thenApply(block -> LedgerRuns.decodeBlock(run, block)));
+                            .thenApply(block -> LedgerRuns.decodeBlock(run, blockIndex, block)));
         });
     }
 

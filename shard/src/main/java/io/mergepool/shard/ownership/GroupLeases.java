@@ -237,7 +237,8 @@ public final class GroupLeases {
                 .setIsRevoked(true)
                 .build();
         CompletableFuture<WriteResult> revocation = SafetyRule.TAKEOVER_REVOKES_LEASE.isEnforced()
-                ? context.store.writeConditionally(leasePrefix + nodeId, StoredMessages.encodeMessage(revoked), etag)
+                ? context.store.writeConditionally(
+                        leasePrefix + nodeId, StoredMessages.encodeMessage(leasePrefix + nodeId, revoked), etag)
                 : CompletableFuture.completedFuture(new WriteResult(true, Optional.empty()));
         return revocation.thenAccept(result -> {
             if (result.isApplied()) {

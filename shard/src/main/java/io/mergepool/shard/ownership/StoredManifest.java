@@ -104,16 +104,16 @@ public record StoredManifest(Manifest manifest, String etag, StoredManifestVersi
 
     /** Does nothing if the shard already has a manifest. Fails with UNAVAILABLE on a full store, and takes nothing of its reserve. */
     public static CompletableFuture<Void> createManifest(RetryingStore store, Manifest manifest) {
-        byte[] body =
-                StoredMessages.encodeMessage(manifest.toBuilder().setVersion(1).build());
-        return store.createUnlessRefused(BucketLayout.getManifestKey(manifest.getShard()), body, TransferClass.CRITICAL)
-                .thenAccept(result -> {
-                    if (result.isEmpty()) {
-                        throw new MergepoolException(
-                                ErrorCode.UNAVAILABLE,
-                                "The object store is full or denies access, and has refused the manifest of a new shard");
-                    }
-                });
+        String key = BucketLayout.getManifestKey(manifest.getShard());
+        byte[] body = StoredMessages.encodeMessage(
+                key, manifest.toBuilder().setVersion(1).build());
+        return store.createUnlessRefused(key, body, TransferClass.CRITICAL).thenAccept(result -> {
+            if (result.isEmpty()) {
+                throw new MergepoolException(
+                        ErrorCode.UNAVAILABLE,
+                        "The object store is full or denies access, and has refused the manifest of a new shard");
+            }
+        });
     }
 
     /**
@@ -130,7 +130,7 @@ public record StoredManifest(Manifest manifest, String etag, StoredManifestVersi
     private CompletableFuture<Optional<StoredManifest>> writeManifest(
             RetryingStore store, Manifest next, @Nullable String expectedEtag) {
         String key = BucketLayout.getManifestKey(next.getShard());
-        return store.writeConditionally(key, StoredMessages.encodeMessage(next), expectedEtag)
+        return store.writeConditionally(key, StoredMessages.encodeMessage(key, next), expectedEtag)
                 .thenCompose(result -> result.isApplied()
                         ? new StoredManifest(
                                         next, result.current().orElseThrow().etag(), version)

@@ -43,7 +43,9 @@ record StoredManifestVersion(
                         attributes -> expectedManifest.get().stream()
                                 .map(StoredManifestVersion::createContent)
                                 .flatMap(content -> Stream.of(content, addPadding(content)))
-                                .map(StoredMessages::encodeMessage)
+                                .flatMap(content -> Stream.of(
+                                        StoredMessages.encodeMessage(key, content),
+                                        StoredMessages.encodeVersion4Message(content)))
                                 .filter(body -> attributes.matchesBody(body)
                                         || SafetyRule.UNREADABLE_VERSION_RECORD_MATCHES_CHECKSUM.isRemoved())
                                 .findFirst())
@@ -108,11 +110,12 @@ record StoredManifestVersion(
                 ? store.createUnlessRefused(
                         key,
                         StoredMessages.encodeMessage(
+                                key,
                                 usesReserve && SafetyRule.FLUSH_CREATES_VERSION_RECORD_IN_FULL_STORE.isEnforced()
                                         ? next
                                         : addPadding(next)),
                         TransferClass.CONTROL)
-                : store.writeConditionally(key, StoredMessages.encodeMessage(next), etag)
+                : store.writeConditionally(key, StoredMessages.encodeMessage(key, next), etag)
                         .thenApply(Optional::of);
     }
 }

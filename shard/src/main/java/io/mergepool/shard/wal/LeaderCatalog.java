@@ -178,7 +178,7 @@ final class LeaderCatalog {
                 .setSizeBytes(delta.getSerializedSize())
                 .build();
         term.handleResult(
-                store.computeInBackground(() -> StoredMessages.encodeMessage(delta))
+                store.computeInBackground(() -> StoredMessages.encodeMessage(part.getKey(), delta))
                         .thenCompose(body -> store.writeObject(part.getKey(), body)),
                 _ -> {
                     isWritingPart = false;

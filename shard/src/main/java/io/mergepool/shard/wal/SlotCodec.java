@@ -16,7 +16,7 @@ public final class SlotCodec {
     private SlotCodec() {}
 
     /** @param stored the slot's content besides its sections */
-    static byte[] encodeSlot(LogSlot.Builder stored, List<EncodedSection> sections) {
+    static byte[] encodeSlot(String key, LogSlot.Builder stored, List<EncodedSection> sections) {
         SerializedSections.Builder otherSections = SerializedSections.newBuilder();
         SectionRange.Builder range = null;
         for (EncodedSection section : sections) {
@@ -32,12 +32,13 @@ public final class SlotCodec {
             }
             range.setShardCount(range.getShardCount() + 1);
         }
-        return StoredMessages.encodeMessages(List.of(otherSections.build(), stored.build()));
+        return StoredMessages.encodeMessages(
+                StoredStream.getSlotKey(key), List.of(otherSections.build(), stored.build()));
     }
 
-    /** Returns the slot with its ranges expanded into sections. Throws CORRUPT_DATA if {@code body} is damaged. */
+    /** Returns the slot with its ranges expanded into sections. Throws CORRUPT_DATA if {@code body} is damaged or that of another slot. */
     public static LogSlot decodeSlot(String key, byte[] body) {
-        LogSlot stored = StoredMessages.decodeMessage(key, body, LogSlot.parser());
+        LogSlot stored = StoredMessages.decodeMessage(StoredStream.getSlotKey(key), body, LogSlot.parser());
         LogSlot.Builder slot = stored.toBuilder().clearSectionRanges();
         for (SectionRange range : stored.getSectionRangesList()) {
             for (int offset = 0; offset < range.getShardCount(); offset++) {

@@ -416,14 +416,15 @@ final class SlotPipeline {
     }
 
     private void sendSlot(Slot slot) {
-        byte[] body =
-                SlotCodec.encodeSlot(slot.content.toBuilder().setCommittedEndSlot(committedEndSlot), slot.sections);
+        List<String> keys = term.getStream().getObjectKeys(slot.number);
+        byte[] body = SlotCodec.encodeSlot(
+                keys.getFirst(), slot.content.toBuilder().setCommittedEndSlot(committedEndSlot), slot.sections);
         slot.encodedBytes = body.length;
         sentSlots.add(slot);
         double load = SlotBudget.computeLoad(body.length, slot.rowCount, slot.commitHandlers.size());
         TransferClass smallUploadClass = slot.mayUseReserve ? TransferClass.CONTROL : TransferClass.CRITICAL;
         slot.sendNanos = term.loop.getNanoTime();
-        List<String> keys = term.getStream().getObjectKeys(slot.number);
+
         term.handleResultUnordered(
                 uploader.uploadSlot(
                         SafetyRule.SLOT_COMMITS_AFTER_ITS_COPY.isEnforced() ? keys : keys.subList(0, 1),

@@ -89,9 +89,16 @@ record StoredStream(
     /** Writes {@code content} under the next version. Returns that record or, on a conflict, the other writer's. */
     CompletableFuture<StoredStream> swapRecord(RetryingStore store, StreamRecord.Builder content) {
         byte[] body = StoredMessages.encodeMessage(
+                getRecordKey(prefix),
                 content.setVersion(record.getVersion() + 1).build());
         return store.writeConditionally(getRecordKey(prefix), body, etag)
                 .thenApply(result -> decodeStream(prefix, result.current()));
+    }
+
+    /** Returns the key of the slot whose own key, or that of a copy, is {@code key}. */
+    static String getSlotKey(String key) {
+        int nameIndex = key.lastIndexOf('/') + 1;
+        return key.substring(0, key.lastIndexOf('/', nameIndex - 2) + 1) + SLOT_DIRECTORY + key.substring(nameIndex);
     }
 
     /** @param key of a slot or a copy */

@@ -40,7 +40,7 @@ final class StreamRecovery {
             LeaderCatalog catalog,
             long endSlot) {}
 
-    static final byte[] FENCE = StoredMessages.encodeMessage(LogSlot.getDefaultInstance());
+    static final byte[] FENCE = StoredMessages.encodeVersion4Message(LogSlot.getDefaultInstance());
 
     private static final int MAX_READ_SLOT_COUNT = 16;
     private static final long TARGET_READ_BYTES = 16L << 20;
@@ -214,7 +214,7 @@ final class StreamRecovery {
         return term.slots
                 .readSlot(slot)
                 .thenCompose(content -> term.store.createUnlessRefused(
-                        key, StoredMessages.encodeMessage(content), TransferClass.CONTROL))
+                        key, SlotCodec.encodeSlot(key, content.toBuilder(), List.of()), TransferClass.CONTROL))
                 .handle((_, _) -> null);
     }
 

@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Fences and reads the WALs of revoked nodes of format version 1. One read serves all the shards that are taken over from a node. */
 public final class Version1LogRecovery {
-    public static final byte[] FENCE = StoredMessages.encodeMessage(WalObject.getDefaultInstance());
+    public static final byte[] FENCE = StoredMessages.encodeVersion4Message(WalObject.getDefaultInstance());
 
     private static final int READ_AHEAD_SLOT_COUNT = 32;
     private static final int MAX_IN_FLIGHT_SLOT_COUNT = 16;

@@ -44,7 +44,7 @@ public final class VisibilityCheckpoints {
                     .setFileName(file.metadata.getName())
                     .setVisibleBits(UnsafeByteOperations.unsafeWrap(Zstd.compress(bytes.array(), COMPRESSION_LEVEL)));
         }
-        byte[] data = StoredMessages.encodeMessage(checkpoint.build());
+        byte[] data = StoredMessages.encodeMessage(name, checkpoint.build());
         return new EncodedFile(
                 data,
                 FileMetadata.newBuilder()
