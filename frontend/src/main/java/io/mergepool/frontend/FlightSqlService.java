@@ -1,6 +1,7 @@
 package io.mergepool.frontend;
 
 import io.grpc.BindableService;
+import io.grpc.Context;
 import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
 import io.mergepool.frontend.flight.CallAuthenticator;
@@ -13,11 +14,12 @@ import io.mergepool.frontend.migration.LegacyStatements;
 import io.mergepool.frontend.statement.SqlServices;
 import io.mergepool.frontend.statement.StatementCache;
 import io.mergepool.memory.MemoryManager;
+import io.mergepool.query.QueryCaller;
 import io.mergepool.query.QueryRunner;
 import io.mergepool.query.Session;
 import io.mergepool.query.SqlLimits;
+import io.mergepool.query.TenantAccess;
 import io.mergepool.query.Warehouse;
-import java.util.function.BooleanSupplier;
 
 /**
  * Arrow Flight SQL over a {@link Warehouse}, as a gRPC service that authenticates its own calls. The server must have
@@ -64,21 +66,24 @@ public final class FlightSqlService implements BindableService, AutoCloseable {
 
     /** Loads and runs the planner and the Arrow codecs, so that the first statement is not slow. Reads no table. */
     public void warmUp() {
-        WarmUp.runStatements(createSession("", () -> false));
+        WarmUp.runStatements(
+                new Session(warehouse, queries, limits, memory, QueryCaller.createInternal(""), () -> false));
     }
 
-    private Session createCallSession(String tenantName, BooleanSupplier cancellationCheck) {
+    /** Ends the calls of revoked tokens that are waiting for their clients. */
+    public void endRevokedStreams() {
+        idleMonitor.endRevokedStreams();
+    }
+
+    private Session createCallSession() {
+        TenantAccess access = CallAuthenticator.getAccess();
         return new Session(
-                CallAuthenticator.getAccess().getWarehouse(),
+                access.getWarehouse(),
                 queries,
                 limits,
                 CallMemory.getHandlerMemory(),
-                tenantName,
-                cancellationCheck);
-    }
-
-    private Session createSession(String tenantName, BooleanSupplier cancellationCheck) {
-        return new Session(warehouse, queries, limits, memory, tenantName, cancellationCheck);
+                QueryCaller.fromAccess(access),
+                Context.current()::isCancelled);
     }
 
     @Override

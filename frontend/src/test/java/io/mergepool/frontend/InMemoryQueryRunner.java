@@ -6,9 +6,11 @@ import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.key.KeyCodec;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.protocol.FileMetadata;
+import io.mergepool.protocol.PlanFragment;
 import io.mergepool.protocol.QueryNode;
 import io.mergepool.protocol.QuerySelection;
 import io.mergepool.protocol.ShardId;
+import io.mergepool.query.QueryCaller;
 import io.mergepool.query.QueryOptions;
 import io.mergepool.query.QueryRunner;
 import io.mergepool.query.RunningStatement;
@@ -89,12 +91,12 @@ final class InMemoryQueryRunner implements QueryRunner, QueryCluster {
     }
 
     @Override
-    public RunningStatement registerStatement(String tenantName, String sql) {
-        return engine.registerStatement(tenantName, sql);
+    public RunningStatement registerStatement(QueryCaller caller, String sql) {
+        return engine.registerStatement(caller, sql);
     }
 
     @Override
-    public TableStatistics getStatistics(TableDefinition table) {
+    public TableStatistics getStatistics(QueryCaller caller, TableDefinition table) {
         return new TableStatistics(1000, Map.of());
     }
 
@@ -168,7 +170,7 @@ final class InMemoryQueryRunner implements QueryRunner, QueryCluster {
     }
 
     @Override
-    public void checkNamesUnchanged(List<ShardId> shards, long catalogVersion) {}
+    public void checkNamesUnchanged(PlanFragment fragment) {}
 
     @Override
     public QueryLink getLink(QueryNode node, boolean isBulk) {

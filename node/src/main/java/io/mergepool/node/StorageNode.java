@@ -22,6 +22,7 @@ import io.mergepool.node.admin.TableMaintenance;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogLog;
 import io.mergepool.node.catalog.CatalogReconciler;
+import io.mergepool.node.catalog.RevocationMonitor;
 import io.mergepool.node.catalog.Tables;
 import io.mergepool.node.catalog.Tenants;
 import io.mergepool.node.membership.Membership;
@@ -232,7 +233,7 @@ final class StorageNode implements Incarnation {
         catalog.addChangeListener(snapshot -> snapshot.getMessage().getTenantsList().stream()
                 .filter(CatalogTenant::getIsDeleting)
                 .forEach(tenant -> queryEngine.cancelQueriesOfDeletedTenant(
-                        tenant.getPolicy().getTenantName())));
+                        tenant.getPolicy().getTenantName(), tenant.getTenantId())));
         queryService = new QueryGrpcService(queryEngine);
         LegacyStatements statements =
                 new LegacyStatements(store, BucketLayout.getStatementPrefix(settings.groupName()));
@@ -281,6 +282,14 @@ final class StorageNode implements Incarnation {
                 settings.tls(),
                 settings.listener().getMaxConnectionCount(),
                 new PostgresServer.Environment(sql.getServices(), callExecutors, callers));
+        RevocationMonitor.startMonitoring(
+                catalog,
+                host.getCatalogs(),
+                () -> requestThreads.execute(() -> {
+                    queryEngine.cancelRevokedQueries();
+                    sql.endRevokedStreams();
+                    postgres.closeRevokedConnections();
+                }));
         server = callExecutors
                 .configureBuilder(GrpcServers.configureBuilder(
                         networkThreads.createServerBuilder(bindAddress), settings.listener(), settings.tls(), callers))

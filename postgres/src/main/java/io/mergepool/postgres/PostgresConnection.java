@@ -60,6 +60,7 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter {
     private volatile boolean hasPassword;
     private volatile boolean isClosing;
     private volatile long lastActivityNanos = System.nanoTime();
+    private volatile @Nullable TenantAccess tenantAccess;
     private volatile @Nullable PostgresSession session;
     private volatile @Nullable MemoryReservation bufferMemory;
 
@@ -139,6 +140,7 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter {
     private void startSession(String token) {
         SqlServices services = environment.services();
         TenantAccess access = services.warehouse().authenticateTenant(token);
+        tenantAccess = access;
         tenantName = access.getTenantName();
         long cancellationKey = registry.admitConnection(this, tenantName);
         bufferMemory = services.memory().createReservation(tenantName, MemoryUse.INGEST);
@@ -270,6 +272,20 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter {
                         SqlState.ADMIN_SHUTDOWN.createError("The storage node is stopping; connect to another one"));
             }
         });
+    }
+
+    /** The error follows the current message's response, because a commit that is in flight may still succeed. */
+    void closeIfRevoked() {
+        try {
+            Optional.ofNullable(tenantAccess).ifPresent(TenantAccess::checkToken);
+        } catch (MergepoolException error) {
+            channel.eventLoop().execute(() -> {
+                if (channel.isActive()) {
+                    addTask(() -> closeWithError(error), 0);
+                    startTasks();
+                }
+            });
+        }
     }
 
     void cancelRequest() {

@@ -53,6 +53,11 @@ public final class PostgresServer {
         return ((InetSocketAddress) requireNonNull(listener).localAddress()).getPort();
     }
 
+    /** Closes each connection whose token is revoked, after the message that it is handling. */
+    public void closeRevokedConnections() {
+        registry.listConnections().forEach(PostgresConnection::closeIfRevoked);
+    }
+
     /** Stops listening, and closes the connections that are outside a request and a transaction. Returns whether none is left. */
     public boolean drainConnections() {
         if (listener != null) {

@@ -13,13 +13,21 @@ import org.jspecify.annotations.Nullable;
  * @param reads receives the position and the scans of the query, if they are needed
  */
 public record QueryOptions(
-        String tenantName,
+        QueryCaller caller,
         String sql,
         long memoryLimitBytes,
         Duration timeout,
         @Nullable RunningStatement statement,
         @Nullable ReadTracker reads) {
     public QueryOptions(String tenantName, String sql, long memoryLimitBytes, Duration timeout) {
-        this(tenantName, sql, memoryLimitBytes, timeout, null, null);
+        this(QueryCaller.createInternal(tenantName), sql, memoryLimitBytes, timeout);
+    }
+
+    public QueryOptions(QueryCaller caller, String sql, long memoryLimitBytes, Duration timeout) {
+        this(caller, sql, memoryLimitBytes, timeout, null, null);
+    }
+
+    public String tenantName() {
+        return caller.tenantName();
     }
 }

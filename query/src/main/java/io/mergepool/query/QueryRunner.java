@@ -22,8 +22,8 @@ public interface QueryRunner {
     }
 
     /** Returns estimates, which may be a few seconds old. */
-    TableStatistics getStatistics(TableDefinition table);
+    TableStatistics getStatistics(QueryCaller caller, TableDefinition table);
 
     /** Lists a statement among the running queries until the result is closed. */
-    RunningStatement registerStatement(String tenantName, String sql);
+    RunningStatement registerStatement(QueryCaller caller, String sql);
 }

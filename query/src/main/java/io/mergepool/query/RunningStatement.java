@@ -12,20 +12,24 @@ import org.jspecify.annotations.Nullable;
 public final class RunningStatement implements AutoCloseable {
     private final long statementId = ThreadLocalRandom.current().nextLong();
     private final long startNanos = System.nanoTime();
-    private final String tenantName;
+    private final QueryCaller caller;
     private final String sql;
     private final Consumer<RunningStatement> closeHandler;
     private final StatementProgress.Builder progress = StatementProgress.newBuilder();
     private @Nullable MergepoolException cancellationError;
 
-    public RunningStatement(String tenantName, String sql, Consumer<RunningStatement> closeHandler) {
-        this.tenantName = tenantName;
+    public RunningStatement(QueryCaller caller, String sql, Consumer<RunningStatement> closeHandler) {
+        this.caller = caller;
         this.sql = sql;
         this.closeHandler = closeHandler;
     }
 
     public long getStatementId() {
         return statementId;
+    }
+
+    public long getTenantId() {
+        return caller.tenantId();
     }
 
     public String getSql() {
@@ -36,7 +40,7 @@ public final class RunningStatement implements AutoCloseable {
     public synchronized QueryStatus.Builder getStatus() {
         return QueryStatus.newBuilder()
                 .setQueryId(statementId)
-                .setTenantName(tenantName)
+                .setTenantName(caller.tenantName())
                 .setElapsedMillis(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos))
                 .setProgress(progress);
     }
@@ -64,7 +68,9 @@ public final class RunningStatement implements AutoCloseable {
         cancellationError = error;
     }
 
+    /** Also throws UNAUTHENTICATED if the token is revoked. */
     public synchronized void checkNotCancelled() {
+        caller.checkToken();
         if (cancellationError != null) {
             throw cancellationError;
         }

@@ -27,10 +27,14 @@ public record Session(
         QueryRunner queries,
         SqlLimits limits,
         MemoryManager memory,
-        String tenantName,
+        QueryCaller caller,
         BooleanSupplier cancellationCheck) {
     /** This much of a message leaves the direct memory at once. */
     private static final long FLOW_CONTROL_WINDOW_BYTES = 1 << 20;
+
+    public String tenantName() {
+        return caller.tenantName();
+    }
 
     /** @param cancellationCheck throws a MergepoolException to end a wait for the store or the pool */
     public ChangeSet createChangeSet(Runnable cancellationCheck) {
@@ -73,7 +77,7 @@ public record Session(
     }
 
     private QueryOptions createOptions(String sql) {
-        return new QueryOptions(tenantName, sql, limits.queryMemoryBytes(), limits.queryTimeout());
+        return new QueryOptions(caller, sql, limits.queryMemoryBytes(), limits.queryTimeout());
     }
 
     /** Runs {@code plan} as a part of {@code statement}, and adds what it reads to {@code reads}. */
@@ -81,7 +85,7 @@ public record Session(
         return queries.executeQuery(
                 plan,
                 new QueryOptions(
-                        tenantName,
+                        caller,
                         statement.getSql(),
                         limits.queryMemoryBytes(),
                         limits.queryTimeout(),
@@ -89,7 +93,9 @@ public record Session(
                         reads));
     }
 
+    /** Also throws UNAUTHENTICATED if the token is revoked. */
     public void checkNotCancelled() {
+        caller.checkToken();
         if (cancellationCheck.getAsBoolean()) {
             throw new MergepoolException(ErrorCode.UNAVAILABLE, "The client cancelled the request");
         }
@@ -98,6 +104,6 @@ public record Session(
     /** Returns a reservation of the tenant. One for a statement has the limit of a statement. */
     public MemoryReservation createReservation(MemoryUse use) {
         return memory.createReservation(
-                tenantName, use, use == MemoryUse.STATEMENT ? limits.queryMemoryBytes() : Long.MAX_VALUE);
+                tenantName(), use, use == MemoryUse.STATEMENT ? limits.queryMemoryBytes() : Long.MAX_VALUE);
     }
 }

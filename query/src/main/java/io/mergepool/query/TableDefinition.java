@@ -18,13 +18,30 @@ import java.util.stream.IntStream;
  * One version of a table's catalog entry.
  *
  * @param version the catalog version of the table's last edit
+ * @param listedCatalogVersion 0 unless the plan that has this definition also lists the tenant's tables. It then is the catalog version
+ *     of that list, which must still be current at the plan's snapshot
  */
 public record TableDefinition(
-        String tenantName, String name, long tableId, TableSchema schema, int shardCount, long version) {
+        String tenantName,
+        String name,
+        long tableId,
+        TableSchema schema,
+        int shardCount,
+        long version,
+        long listedCatalogVersion) {
+
+    public TableDefinition(
+            String tenantName, String name, long tableId, TableSchema schema, int shardCount, long version) {
+        this(tenantName, name, tableId, schema, shardCount, version, 0);
+    }
 
     /** Creates the definition of a table that is in no catalog. */
     public TableDefinition(String tenantName, String name, long tableId, TableSchema schema, int shardCount) {
         this(tenantName, name, tableId, schema, shardCount, 0);
+    }
+
+    public TableDefinition withListedCatalogVersion(long catalogVersion) {
+        return new TableDefinition(tenantName, name, tableId, schema, shardCount, version, catalogVersion);
     }
 
     /** Returns the name of each column by index, also of the hidden ones. */

@@ -13,6 +13,7 @@ import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryUse;
+import io.mergepool.protocol.PlanFragment;
 import io.mergepool.protocol.QueryMessage;
 import io.mergepool.protocol.QueryNode;
 import io.mergepool.protocol.QuerySelection;
@@ -354,7 +355,7 @@ final class EngineGroup implements AutoCloseable {
         }
 
         @Override
-        public void checkNamesUnchanged(List<ShardId> shards, long catalogVersion) {}
+        public void checkNamesUnchanged(PlanFragment fragment) {}
 
         @Override
         public QueryLink getLink(QueryNode target, boolean isBulk) {

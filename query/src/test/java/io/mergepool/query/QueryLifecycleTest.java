@@ -202,7 +202,10 @@ class QueryLifecycleTest {
         EngineGroup.Member owner = GROUP.members.getLast();
         owner.writeCompletion = new CompletableFuture<>();
         try {
-            assertThatThrownBy(() -> GROUP.members.getFirst().engine.readStatistics(TABLE, Duration.ofMillis(10)))
+            assertThatThrownBy(() -> GROUP.members
+                            .getFirst()
+                            .engine
+                            .readStatistics(EngineGroup.OPTIONS.caller(), TABLE, Duration.ofMillis(10)))
                     .hasCauseInstanceOf(QueryEngine.FaultTimeoutException.class)
                     .matches(error -> MergepoolException.hasCode(error, ErrorCode.UNAVAILABLE));
         } finally {

@@ -36,8 +36,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -63,15 +61,15 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
 
     private record PlannedQuery(Session session, StatementHandle handle, StatementPlan.Query plan) {}
 
-    private final BiFunction<String, BooleanSupplier, Session> sessionFactory;
+    private final Supplier<Session> sessionFactory;
     private final StatementCache statements;
     private final EncoderCache encoders = new EncoderCache();
     private final LegacyStatements legacyStatements;
     private final IdleStreamMonitor idleMonitor;
 
-    /** @param sessionFactory takes the tenant's name and the check for cancellation */
+    /** @param sessionFactory returns a session for the call that the thread is handling */
     public FlightRequestHandler(
-            BiFunction<String, BooleanSupplier, Session> sessionFactory,
+            Supplier<Session> sessionFactory,
             StatementCache statements,
             LegacyStatements legacyStatements,
             IdleStreamMonitor idleMonitor) {
@@ -82,7 +80,7 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
     }
 
     private Session createSession() {
-        return sessionFactory.apply(CallAuthenticator.getCaller().tenantName(), Context.current()::isCancelled);
+        return sessionFactory.get();
     }
 
     @Override

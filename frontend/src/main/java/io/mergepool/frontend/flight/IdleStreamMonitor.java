@@ -2,8 +2,9 @@ package io.mergepool.frontend.flight;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.query.TenantAccess;
 import java.time.Duration;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -14,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 public final class IdleStreamMonitor implements AutoCloseable {
     private static final long BUSY_RETRY_MILLIS = 20;
 
-    private final Set<IdleStream> streams = ConcurrentHashMap.newKeySet();
+    private final Map<IdleStream, TenantAccess> accessByStream = new ConcurrentHashMap<>();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("sql-idle-streams").daemon().factory());
 
@@ -29,7 +30,9 @@ public final class IdleStreamMonitor implements AutoCloseable {
                 "The client left the stream idle for longer than the limit of %d ms".formatted(idleTimeout.toMillis()));
         long periodNanos = Math.max(1, idleTimeout.toNanos() / 4);
         Future<?> _ = timer.scheduleWithFixedDelay(
-                () -> streams.forEach(stream -> stream.endIfIdle(System.nanoTime() - idleTimeout.toNanos(), error)),
+                () -> accessByStream
+                        .keySet()
+                        .forEach(stream -> stream.endIfIdle(System.nanoTime() - idleTimeout.toNanos(), error)),
                 periodNanos,
                 periodNanos,
                 TimeUnit.NANOSECONDS);
@@ -37,20 +40,31 @@ public final class IdleStreamMonitor implements AutoCloseable {
 
     /** Must be called from the gRPC handler. The stream also ends early if the node needs its memory. */
     void addStream(IdleStream stream) {
-        streams.add(stream);
+        accessByStream.put(stream, CallAuthenticator.getAccess());
         var _ = CallMemory.getCancellation().thenAcceptAsync(error -> endWhenIdle(stream, error), timer);
+    }
+
+    /** Ends each stream whose token is revoked, as soon as it waits for its client. */
+    public void endRevokedStreams() {
+        accessByStream.forEach((stream, access) -> {
+            try {
+                access.checkToken();
+            } catch (MergepoolException error) {
+                timer.execute(() -> endWhenIdle(stream, error));
+            }
+        });
     }
 
     /** A stream that is busy fails at its next reservation, unless it has to wait for its client first. */
     private void endWhenIdle(IdleStream stream, MergepoolException error) {
         stream.endIfIdle(System.nanoTime(), error);
-        if (streams.contains(stream)) {
+        if (accessByStream.containsKey(stream)) {
             Future<?> _ = timer.schedule(() -> endWhenIdle(stream, error), BUSY_RETRY_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 
     void removeStream(IdleStream stream) {
-        streams.remove(stream);
+        accessByStream.remove(stream);
     }
 
     @Override

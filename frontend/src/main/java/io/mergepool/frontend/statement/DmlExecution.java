@@ -57,7 +57,7 @@ final class DmlExecution {
 
     /** Blocks until the changes are durable, and returns the number of changed rows. */
     long commitStatement() {
-        try (RunningStatement statement = session.queries().registerStatement(session.tenantName(), sql)) {
+        try (RunningStatement statement = session.queries().registerStatement(session.caller(), sql)) {
             return commitAttempt(statement).getRowCount();
         }
     }

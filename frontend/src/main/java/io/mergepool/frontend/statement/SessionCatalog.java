@@ -37,6 +37,6 @@ public final class SessionCatalog implements Catalog {
 
     @Override
     public TableStatistics getStatistics(TableDefinition table) {
-        return session.queries().getStatistics(table);
+        return session.queries().getStatistics(session.caller(), table);
     }
 }

@@ -2,6 +2,7 @@ package io.mergepool.frontend.statement;
 
 import io.mergepool.common.MergepoolException;
 import io.mergepool.memory.MemoryManager;
+import io.mergepool.query.QueryCaller;
 import io.mergepool.query.QueryRunner;
 import io.mergepool.query.Session;
 import io.mergepool.query.SqlLimits;
@@ -24,7 +25,7 @@ public record SqlServices(
                 queries,
                 limits,
                 memory.withCancellationHandler(cancellationHandler),
-                access.getTenantName(),
+                QueryCaller.fromAccess(access),
                 cancellationCheck);
     }
 

@@ -18,6 +18,7 @@ import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.ReadSet;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.query.ChangeSet;
+import io.mergepool.query.QueryCaller;
 import io.mergepool.query.QueryOptions;
 import io.mergepool.query.QueryRunner;
 import io.mergepool.query.ReadTracker;
@@ -55,7 +56,7 @@ public final class Transaction implements AutoCloseable {
                 new CheckedQueries(parent.queries(), writtenKeysByTableId),
                 parent.limits(),
                 parent.memory(),
-                parent.tenantName(),
+                parent.caller(),
                 parent.cancellationCheck());
     }
 
@@ -75,7 +76,7 @@ public final class Transaction implements AutoCloseable {
 
     /** Evaluates {@code plan}, and returns the number of rows that it changes. */
     long addStatement(StatementPlan.RowChanges plan, String sql) {
-        try (RunningStatement statement = session.queries().registerStatement(session.tenantName(), sql)) {
+        try (RunningStatement statement = session.queries().registerStatement(session.caller(), sql)) {
             statement.startEvaluation();
             ReadTracker reads = new ReadTracker(null);
             long rowCount = new ChangeEvaluator(session, statement, reads, getChanges()).evaluatePlan(plan);
@@ -187,13 +188,13 @@ public final class Transaction implements AutoCloseable {
         }
 
         @Override
-        public TableStatistics getStatistics(TableDefinition table) {
-            return delegate.getStatistics(table);
+        public TableStatistics getStatistics(QueryCaller caller, TableDefinition table) {
+            return delegate.getStatistics(caller, table);
         }
 
         @Override
-        public RunningStatement registerStatement(String tenantName, String sql) {
-            return delegate.registerStatement(tenantName, sql);
+        public RunningStatement registerStatement(QueryCaller caller, String sql) {
+            return delegate.registerStatement(caller, sql);
         }
     }
 }

@@ -20,11 +20,13 @@ import io.mergepool.memory.MemoryManager;
 import io.mergepool.node.catalog.TenantCredential;
 import io.mergepool.node.catalog.Tenants;
 import io.mergepool.protocol.AdminServiceGrpc;
+import io.mergepool.protocol.QuerySelection;
+import java.util.Optional;
 import java.util.Set;
 
 /** Requires the admin token for the admin service, except that a tenant may make the calls for its own tables and queries. */
 public final class AdminAuthorization implements ServerInterceptor {
-    private record CallingTenant(String name, Runnable tokenCheck) {}
+    private record CallingTenant(String name, long id, Runnable tokenCheck) {}
 
     private static final Context.Key<CallingTenant> CALLING_TENANT = Context.key("calling-tenant");
     private static final Set<String> TENANT_METHODS = Set.of(
@@ -53,6 +55,14 @@ public final class AdminAuthorization implements ServerInterceptor {
                     ErrorCode.PERMISSION_DENIED, "The token does not belong to tenant " + tenantName);
         }
         return callingTenant.name;
+    }
+
+    /** Restricts {@code selection} to the queries that the current call may access. */
+    static QuerySelection authorizeSelection(QuerySelection selection) {
+        QuerySelection.Builder authorized =
+                selection.toBuilder().setTenantName(authorizeTenant(selection.getTenantName()));
+        Optional.ofNullable(CALLING_TENANT.get()).ifPresent(tenant -> authorized.setTenantId(tenant.id));
+        return authorized.build();
     }
 
     /** Returns {@code service} behind this check, with the messages of a tenant's calls counted toward its share of {@code memory}. */
@@ -99,7 +109,8 @@ public final class AdminAuthorization implements ServerInterceptor {
         } catch (MergepoolException error) {
             return GrpcErrors.refuseCall(call, error);
         }
-        CallingTenant tenant = new CallingTenant(credential.tenantName(), () -> tenants.checkToken(credential));
+        CallingTenant tenant =
+                new CallingTenant(credential.tenantName(), credential.tenantId(), () -> tenants.checkToken(credential));
         return Contexts.interceptCall(Context.current().withValue(CALLING_TENANT, tenant), call, headers, next);
     }
 }

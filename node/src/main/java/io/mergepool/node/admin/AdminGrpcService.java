@@ -172,12 +172,7 @@ public final class AdminGrpcService extends AdminServiceGrpc.AdminServiceImplBas
     @Override
     public void selectQueries(QuerySelection selection, StreamObserver<QueryList> observer) {
         Futures.respondLater(
-                observer,
-                () -> GroupQueries.selectQueries(
-                        peers,
-                        selection.toBuilder()
-                                .setTenantName(AdminAuthorization.authorizeTenant(selection.getTenantName()))
-                                .build()));
+                observer, () -> GroupQueries.selectQueries(peers, AdminAuthorization.authorizeSelection(selection)));
     }
 
     @Override

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -170,6 +171,10 @@ public final class CatalogSnapshot {
         return Optional.ofNullable(credentialsByTokenHash.get(tokenHash));
     }
 
+    Set<TenantCredential> listCredentials() {
+        return Set.copyOf(credentialsByTokenHash.values());
+    }
+
     public Optional<Table> findTable(String tenantName, String tableName) {
         return Optional.ofNullable(tablesByName.get(createTableName(tenantName, tableName)));
     }
@@ -194,6 +199,15 @@ public final class CatalogSnapshot {
         if (table.getDefinitionVersion() > tableVersion) {
             throw CatalogPreconditions.createStaleError(
                     "Table %s was renamed or altered during the request".formatted(table.getName()));
+        }
+    }
+
+    /** Also throws STALE_CATALOG if the plan lists the tenant's tables, and any of those has changed. */
+    public void checkDefinition(TableDefinition planned) {
+        checkDefinition(planned.tableId(), planned.version());
+        if (planned.listedCatalogVersion() != 0
+                && planned.listedCatalogVersion() != getCatalogVersion(planned.tenantName())) {
+            throw CatalogPreconditions.createStaleError("A table was changed during a query of the system relations");
         }
     }
 

@@ -12,6 +12,7 @@ import io.mergepool.node.rpc.Futures;
 import io.mergepool.node.rpc.NetworkThreads;
 import io.mergepool.protocol.CatalogTable;
 import io.mergepool.protocol.GroupMember;
+import io.mergepool.protocol.PlanFragment;
 import io.mergepool.protocol.QueryNode;
 import io.mergepool.protocol.QueryServiceGrpc;
 import io.mergepool.protocol.ShardId;
@@ -198,22 +199,23 @@ public final class GroupQueryCluster implements QueryCluster {
     @Override
     public long checkNames(Collection<PlanNode.Scan> scans) {
         CatalogSnapshot snapshot = catalog.getSnapshot();
-        scans.forEach(scan ->
-                snapshot.checkDefinition(scan.table().tableId(), scan.table().version()));
+        scans.forEach(scan -> snapshot.checkDefinition(scan.table()));
         return scans.isEmpty()
                 ? 0
                 : snapshot.getCatalogVersion(scans.iterator().next().table().tenantName());
     }
 
     @Override
-    public void checkNamesUnchanged(List<ShardId> shards, long catalogVersion) {
+    public void checkNamesUnchanged(PlanFragment fragment) {
+        long catalogVersion = fragment.getCatalogVersion();
         CatalogSnapshot snapshot = catalog.getSnapshot();
-        if (shards.stream()
+        if (fragment.getShardsList().stream()
                 .anyMatch(shard -> snapshot.findTable(shard.getTableId())
                         .filter(table -> table.entry().getDefinitionVersion() <= catalogVersion)
                         .flatMap(table ->
                                 snapshot.findTenantCatalog(table.definition().tenantName()))
-                        .filter(tenant -> tenant.getTokenVersion() <= catalogVersion)
+                        .filter(tenant -> (fragment.getListsTables() ? tenant.getVersion() : tenant.getTokenVersion())
+                                <= catalogVersion)
                         .isEmpty())) {
             // The coordinator repeats the query after this error, and so checks its names again.
             throw new MergepoolException(

@@ -10,6 +10,7 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.rpc.Futures;
+import io.mergepool.query.QueryCaller;
 import io.mergepool.query.QueryOptions;
 import io.mergepool.query.QueryRunner;
 import io.mergepool.query.RunningStatement;
@@ -67,7 +68,7 @@ public final class GroupQueryRunner implements QueryRunner {
     @Override
     public BatchIterator executeQuery(PlanNode plan, QueryOptions options) {
         return runOnOwners(
-                options.tenantName(),
+                options.caller(),
                 options.sql(),
                 options.timeout(),
                 usedTime -> engine.executeQuery(plan, options, usedTime));
@@ -79,7 +80,7 @@ public final class GroupQueryRunner implements QueryRunner {
                 .thenApply(query -> query.withCompletion(() -> {
                     Iterator<StartedQuery> firstAttempt = List.of(query).iterator();
                     return runOnOwners(
-                            options.tenantName(),
+                            options.caller(),
                             options.sql(),
                             options.timeout(),
                             usedTime -> firstAttempt.hasNext()
@@ -89,12 +90,12 @@ public final class GroupQueryRunner implements QueryRunner {
     }
 
     @Override
-    public RunningStatement registerStatement(String tenantName, String sql) {
-        return engine.registerStatement(tenantName, sql);
+    public RunningStatement registerStatement(QueryCaller caller, String sql) {
+        return engine.registerStatement(caller, sql);
     }
 
     @Override
-    public TableStatistics getStatistics(TableDefinition table) {
+    public TableStatistics getStatistics(QueryCaller caller, TableDefinition table) {
         CachedStatistics cached = statisticsByTableId.getIfPresent(table.tableId());
         if (cached != null && System.nanoTime() - cached.expiryNanos < 0) {
             return cached.statistics;
@@ -105,10 +106,10 @@ public final class GroupQueryRunner implements QueryRunner {
             return cached.statistics;
         }
         TableStatistics statistics = runOnOwners(
-                table.tenantName(),
+                caller,
                 "(statistics of " + table.name() + ")",
                 Futures.REQUEST_TIMEOUT,
-                _ -> engine.readStatistics(table, Futures.REQUEST_TIMEOUT));
+                _ -> engine.readStatistics(caller, table, Futures.REQUEST_TIMEOUT));
         Duration lifetime = Duration.ofMillis(
                 Math.clamp(statistics.rowCount() / ROWS_PER_CACHED_MILLISECOND, 2000, MAX_CACHED_MILLIS));
         statisticsByTableId.put(
@@ -118,7 +119,7 @@ public final class GroupQueryRunner implements QueryRunner {
     }
 
     /** {@code attempt} receives the part of {@code queryTimeout} that earlier attempts have used. */
-    private <T> T runOnOwners(String tenantName, String sql, Duration queryTimeout, Function<Duration, T> attempt) {
+    private <T> T runOnOwners(QueryCaller caller, String sql, Duration queryTimeout, Function<Duration, T> attempt) {
         Stopwatch stopwatch = Stopwatch.createStarted();
         QueryRetryWindow window = new QueryRetryWindow(queryTimeout);
         boolean hasWaitedInFull = false;
@@ -147,11 +148,11 @@ public final class GroupQueryRunner implements QueryRunner {
                             error);
                 }
                 // Operators must see and be able to cancel a query between its attempts too.
-                RunningStatement waitingQuery = engine.registerStatement(tenantName, sql);
+                RunningStatement waitingQuery = engine.registerStatement(caller, sql);
                 try (waitingQuery) {
                     // The refresh is not awaited, so the deadline applies even while the store is unreachable.
                     var _ = catalog.refreshSnapshot();
-                    tenantRefresher.accept(tenantName);
+                    tenantRefresher.accept(caller.tenantName());
                     int waiterCount = Math.min(MAX_RESUME_INTERVAL_COUNT, catalog.getWaiterCount());
                     // Some of the waiting queries are due soon, and the first to succeed wakes the others.
                     hasWaitedInFull = !QueryBackoff.awaitAttempt(

@@ -70,7 +70,7 @@ final class FragmentRead {
             snapshots.get(index).setRevocationHandler(tasks::failGroup);
         }
         if (message.hasCatalogVersion()) {
-            cluster.checkNamesUnchanged(message.getShardsList(), message.getCatalogVersion());
+            cluster.checkNamesUnchanged(message);
         }
         if (message.getSequenceCount() > 0) {
             long[] localSequences = new long[message.getSequenceCount()];

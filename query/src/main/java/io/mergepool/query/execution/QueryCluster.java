@@ -1,5 +1,6 @@
 package io.mergepool.query.execution;
 
+import io.mergepool.protocol.PlanFragment;
 import io.mergepool.protocol.QueryNode;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.query.TableDefinition;
@@ -39,8 +40,8 @@ public interface QueryCluster {
      */
     long checkNames(Collection<PlanNode.Scan> scans);
 
-    /** Call after taking snapshots of {@code shards}. Throws NOT_OWNER if their tables or their tenant's token have changed after {@code catalogVersion}. */
-    void checkNamesUnchanged(List<ShardId> shards, long catalogVersion);
+    /** Call after taking the snapshots of {@code fragment}. Throws NOT_OWNER if its tables or its token have changed after its catalog_version. */
+    void checkNamesUnchanged(PlanFragment fragment);
 
     /** Does not block. Queries that move many rows have a link of their own, so that they do not delay lookups. */
     QueryLink getLink(QueryNode node, boolean isBulk);

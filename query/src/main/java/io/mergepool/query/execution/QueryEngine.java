@@ -1,6 +1,7 @@
 package io.mergepool.query.execution;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
 import io.grpc.Context;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ErrorReason;
@@ -18,6 +19,7 @@ import io.mergepool.protocol.QueryNode;
 import io.mergepool.protocol.QuerySelection;
 import io.mergepool.protocol.QueryStatus;
 import io.mergepool.protocol.ShardId;
+import io.mergepool.query.QueryCaller;
 import io.mergepool.query.QueryOptions;
 import io.mergepool.query.ReadTracker;
 import io.mergepool.query.RunningStatement;
@@ -206,9 +208,9 @@ public final class QueryEngine implements AutoCloseable {
     }
 
     /** Reads metadata only. Fails as {@link #executeQuery} does. */
-    public TableStatistics readStatistics(TableDefinition table, Duration timeout) {
+    public TableStatistics readStatistics(QueryCaller caller, TableDefinition table, Duration timeout) {
         QueryOptions options =
-                new QueryOptions(table.tenantName(), "(statistics of " + table.name() + ")", Long.MAX_VALUE, timeout);
+                new QueryOptions(caller, "(statistics of " + table.name() + ")", Long.MAX_VALUE, timeout);
         try (BatchIterator rows = createAttempt(
                         new PlanNode.Scan(
                                 table,
@@ -240,7 +242,9 @@ public final class QueryEngine implements AutoCloseable {
             shardsByNode = scanPlans.assignShards(
                     sequenceScan.map(scan -> List.of(plan, scan)).orElseGet(() -> List.of(plan)), cluster);
             if (!message.getReadsStatistics()) {
-                message.setCatalogVersion(cluster.checkNames(scanPlans.getScans()));
+                message.setCatalogVersion(cluster.checkNames(scanPlans.getScans()))
+                        .setListsTables(Iterables.any(
+                                scanPlans.getScans(), scan -> scan.table().listedCatalogVersion() != 0));
             }
         } catch (RuntimeException error) {
             reservation.close();
@@ -256,6 +260,7 @@ public final class QueryEngine implements AutoCloseable {
         message.addAllNodes(nodes)
                 .addAllShards(shards.getFirst())
                 .setTenantName(options.tenantName())
+                .setTenantId(options.caller().tenantId())
                 .setOnlyCopiesRows(scanPlans.onlyCopiesRows(plan))
                 .setMemoryLimitBytes(options.memoryLimitBytes());
         if (nodes.size() > 1 && ScanPlans.hasJoin(plan)) {
@@ -289,6 +294,9 @@ public final class QueryEngine implements AutoCloseable {
             call.removeListener(listener);
             metrics.recordQuery(options.tenantName(), System.nanoTime() - startNanos, error);
         });
+        // Owners check the token only for changes after the attempt's catalog_version, and cancelRevokedQueries finds
+        // only registered queries.
+        cancelIfRevoked(options.caller(), tasks);
         return new QueryAttempt(
                 plan,
                 options,
@@ -438,8 +446,8 @@ public final class QueryEngine implements AutoCloseable {
     }
 
     /** Lists a statement among the running queries until the result is closed. */
-    public RunningStatement registerStatement(String tenantName, String sql) {
-        RunningStatement statement = new RunningStatement(tenantName, sql, statements::remove);
+    public RunningStatement registerStatement(QueryCaller caller, String sql) {
+        RunningStatement statement = new RunningStatement(caller, sql, statements::remove);
         statements.add(statement);
         return statement;
     }
@@ -461,7 +469,7 @@ public final class QueryEngine implements AutoCloseable {
                     .setCpuMillis(tasks.getCpuTime().toMillis())
                     .setMemoryBytes(tasks.getMemory().getUsedBytes())
                     .setNodeCount(1);
-            addIfSelected(queries, selection, status, tasks::failGroup);
+            addIfSelected(queries, selection, message.getTenantId(), status, tasks::failGroup);
         });
         Set<Long> listedIds =
                 queries.getQueriesList().stream().map(QueryStatus::getQueryId).collect(Collectors.toSet());
@@ -470,7 +478,7 @@ public final class QueryEngine implements AutoCloseable {
                     .getStatus()
                     .setSql(statement.getSql())
                     .setNodeCount(listedIds.contains(statement.getStatementId()) ? 0 : 1);
-            addIfSelected(queries, selection, status, statement::cancelStatement);
+            addIfSelected(queries, selection, statement.getTenantId(), status, statement::cancelStatement);
         }
         return queries.build();
     }
@@ -478,9 +486,11 @@ public final class QueryEngine implements AutoCloseable {
     private static void addIfSelected(
             QueryList.Builder queries,
             QuerySelection selection,
+            long tenantId,
             QueryStatus.Builder status,
             Consumer<MergepoolException> canceller) {
         if ((selection.hasQueryId() && selection.getQueryId() != status.getQueryId())
+                || (selection.hasTenantId() && selection.getTenantId() != tenantId)
                 || !(selection.getTenantName().isEmpty()
                         || selection.getTenantName().equals(status.getTenantName()))) {
             return;
@@ -492,11 +502,29 @@ public final class QueryEngine implements AutoCloseable {
         }
     }
 
+    /** Fails the queries that this node coordinates for a revoked token. A statement checks its token at each of its steps. */
+    public void cancelRevokedQueries() {
+        for (Registration registration : registrationsByQueryId.values()) {
+            if (registration.options != null) {
+                cancelIfRevoked(registration.options.caller(), registration.fragment.tasks);
+            }
+        }
+    }
+
+    private static void cancelIfRevoked(QueryCaller caller, TaskGroup tasks) {
+        try {
+            caller.checkToken();
+        } catch (MergepoolException error) {
+            tasks.failGroup(error);
+        }
+    }
+
     /** Fails this node's part of the tenant's queries. Their coordinators may not know of the deletion yet. */
-    public void cancelQueriesOfDeletedTenant(String tenantName) {
+    public void cancelQueriesOfDeletedTenant(String tenantName, long tenantId) {
         registrationsByQueryId.values().stream()
                 .map(Registration::fragment)
-                .filter(fragment -> fragment.message.getTenantName().equals(tenantName))
+                .filter(fragment -> fragment.message.getTenantName().equals(tenantName)
+                        && fragment.message.getTenantId() == tenantId)
                 .forEach(fragment -> fragment.tasks.failGroup(new MergepoolException(
                         ErrorCode.UNAUTHENTICATED, "Tenant %s was deleted during the query".formatted(tenantName))));
     }
