@@ -25,6 +25,7 @@ import io.mergepool.storage.memtable.ClusteringPolicy;
 import io.mergepool.storage.memtable.Memtable;
 import io.mergepool.storage.scan.PageLoader;
 import io.mergepool.storage.visibility.ChangeLogEntry;
+import io.mergepool.storage.visibility.DeltaRowSearch;
 import io.mergepool.storage.visibility.RowReference;
 import io.mergepool.storage.visibility.Segment;
 import io.mergepool.storage.visibility.SequenceRanges;
@@ -39,6 +40,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -106,8 +108,7 @@ public final class ShardTable implements AutoCloseable {
             VisibilityRecovery recovery =
                     new VisibilityRecovery(fileSet, VisibilityCheckpoints.restoreBitmaps(bitmaps, fileSet.files));
             table.state.visibility().resolver().deferRecovery(recovery);
-            DeltaReader.readDeltaFiles(
-                    schema, files, cache, (rows, firstSequence) -> table.replayRows(rows, firstSequence, recovery));
+            table.replayDeltaFiles(files);
             return table;
         } catch (RuntimeException e) {
             table.close();
@@ -120,15 +121,37 @@ public final class ShardTable implements AutoCloseable {
         return restoredSequence;
     }
 
-    private void replayRows(RowBatch rows, long firstSequence, VisibilityRecovery recovery) {
-        PreparedBatch batch = prepare(rows);
-        if (firstSequence > state.fileSet().maxSequence) {
-            publishBatch(batch, firstSequence, state.fileSet().runs);
-            return;
+    /** Merges are installed in any order, and a bulk commit adds base files, so a delta file can be older than a base file. */
+    private void replayDeltaFiles(List<FileMetadata> files) {
+        FileSet fileSet = state.fileSet();
+        long firstSequence = files.stream()
+                .filter(file -> file.getKind() == FileKind.DELTA)
+                .mapToLong(FileMetadata::getMinSequence)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        Map<Boolean, List<BaseFile>> filesByIsOlder = fileSet.files.stream()
+                .collect(Collectors.partitioningBy(file -> file.metadata.getMaxSequence() < firstSequence));
+        DeltaRowSearch search =
+                new DeltaRowSearch(SortedRun.groupFiles(Objects.requireNonNull(filesByIsOlder.get(false))));
+        List<SortedRun> olderRuns = firstSequence > fileSet.maxSequence
+                ? fileSet.runs
+                : SortedRun.groupFiles(Objects.requireNonNull(filesByIsOlder.get(true)));
+        DeltaReader.readDeltaFiles(getSchema(), files, cache, (rows, sequence) -> {
+            boolean isNewest = sequence > fileSet.maxSequence;
+            if (isNewest) {
+                finishSearch(search);
+            }
+            publishBatch(prepare(rows), sequence, isNewest ? fileSet.runs : olderRuns);
+        });
+        finishSearch(search);
+    }
+
+    private void finishSearch(DeltaRowSearch search) {
+        if (search.isPending()) {
+            // The unsearched writes share one list of runs, which the later rows replace.
+            state.visibility().unsearchedWrites().searchWrites(state.memoryRows().lastSequence);
+            search.hideOlderVersions(state.memoryRows());
         }
-        publishBatch(batch, firstSequence, recovery.selectRuns(firstSequence, /* isOlder= */ true));
-        state.visibility().unsearchedWrites().searchWrites(state.memoryRows().lastSequence);
-        recovery.hideOlderVersions(state.memoryRows(), batch.keys, firstSequence);
     }
 
     /** Reads and publishes the delta files among {@code files}, whose rows must follow all others. Blocks. */

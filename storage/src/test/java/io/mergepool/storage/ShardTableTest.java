@@ -18,6 +18,7 @@ import io.mergepool.memory.MemoryManager;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.storage.file.BaseFile;
+import io.mergepool.storage.file.BaseFileMemory;
 import io.mergepool.storage.file.KeyMemory;
 import io.mergepool.storage.index.KeyIndexCursor;
 import io.mergepool.storage.memtable.MemtableSize;
@@ -291,7 +292,7 @@ final class ShardTableTest {
             assertThat(table.estimateFileMetadataBytes()).isGreaterThan(2 * keyBytes);
             assertThat(new KeyMemory(schema).estimateRowBytes(rowCount, 4000L * rowCount))
                     .isGreaterThan(2 * keyBytes);
-            assertThat(KeyMemory.estimateFileBytes(List.of(file))).isGreaterThan(2 * keyBytes);
+            assertThat(BaseFileMemory.estimateFileBytes(List.of(file))).isGreaterThan(2 * keyBytes);
         }
     }
 

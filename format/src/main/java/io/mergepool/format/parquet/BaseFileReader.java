@@ -99,6 +99,11 @@ public final class BaseFileReader {
         return layout.getDeletedColumnIndex();
     }
 
+    /** Returns the number of the table's columns that the file stores. The others were added later. */
+    public int countStoredTableColumns() {
+        return index.getStoredIndex(layout.sequenceColumnIndex());
+    }
+
     public int getRowCount() {
         return index.pageStartRows[getPageCount()];
     }

@@ -271,6 +271,10 @@ public final class BaseFileWriter {
         FileMetadata finishedMetadata = metadata.setName(name)
                 .setSizeBytes(data.limit())
                 .setPageKeyBytes(pageKeyBytes)
+                .setPageCount(rowGroups.stream()
+                        .mapToInt(group -> group.pages().size())
+                        .sum())
+                .setColumnCount(layout.sequenceColumnIndex())
                 .setKeyIndexOffset(assembler.getKeyIndexOffset())
                 .setChecksum((int) checksum.getValue())
                 .build();

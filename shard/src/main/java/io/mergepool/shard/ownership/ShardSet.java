@@ -192,6 +192,10 @@ public final class ShardSet {
                         unreadableShards.recordFailure(id, "shard=" + BucketLayout.formatShard(id), error);
                     }
                 })
+                .thenCompose(claimed -> PageCountUpgrade.lacksPageCounts(claimed.manifest())
+                        ? PageCountUpgrade.storePageCounts(context, claimed)
+                                .exceptionallyCompose(error -> releaseUnopenedShard(claimed, error))
+                        : CompletableFuture.completedFuture(claimed))
                 .thenCompose(claimed -> openShard(claimed, homeStreamIndex));
     }
 
@@ -220,16 +224,24 @@ public final class ShardSet {
                         result);
             } else {
                 shardBacklog.close();
-                LOGGER.error("Cannot open {}", StoredManifest.describeShard(manifest), error);
-                context.handleResult(
-                        claimed.swapManifest(context.store, StoredManifest.removeOwner(manifest, false)), released -> {
-                            // If another node has taken the shard meanwhile, it may rightly have deleted the file.
-                            released.ifPresent(_ -> unreadableShards.recordFailure(
-                                    manifest.getShard(), StoredManifest.describeShard(manifest), error));
-                            result.completeExceptionally(HostContext.unwrapError(error));
-                        });
+                HostContext.forwardOutcome(releaseUnopenedShard(claimed, error), result);
             }
         }));
+        return result;
+    }
+
+    /** Fails with {@code error} once the claim has ended. */
+    private <T> CompletableFuture<T> releaseUnopenedShard(StoredManifest claimed, Throwable error) {
+        Manifest manifest = claimed.manifest();
+        LOGGER.error("Cannot open {}", StoredManifest.describeShard(manifest), error);
+        CompletableFuture<T> result = new CompletableFuture<>();
+        context.handleResult(
+                claimed.swapManifest(context.store, StoredManifest.removeOwner(manifest, false)), released -> {
+                    // If another node has taken the shard meanwhile, it may rightly have deleted the file.
+                    released.ifPresent(_ -> unreadableShards.recordFailure(
+                            manifest.getShard(), StoredManifest.describeShard(manifest), error));
+                    result.completeExceptionally(HostContext.unwrapError(error));
+                });
         return result;
     }
 

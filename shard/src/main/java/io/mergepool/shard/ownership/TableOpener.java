@@ -95,8 +95,9 @@ final class TableOpener {
     private CompletableFuture<Optional<Prefetch>> readIfMemoryIsFree(Manifest manifest) {
         MemoryManager manager = context.environment.memory();
         long sizeBytes = ShardBacklog.estimateLoadBytes(manifest) + ShardBacklog.estimateKeyBytes(manifest);
-        if (manager.getReservedBytes(MemoryUse.MEMTABLE) + sizeBytes
-                > context.configuration.backlogBound().maxBytes()) {
+        if (PageCountUpgrade.lacksPageCounts(manifest)
+                || manager.getReservedBytes(MemoryUse.MEMTABLE) + sizeBytes
+                        > context.configuration.backlogBound().maxBytes()) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
         MemoryReservation memory = manager.createReservation(manifest.getTenantName(), MemoryUse.MEMTABLE);

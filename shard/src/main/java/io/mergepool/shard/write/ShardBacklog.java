@@ -14,6 +14,7 @@ import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ShardBacklogSize;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.compaction.KeyRanges;
+import io.mergepool.storage.file.BaseFileMemory;
 import io.mergepool.storage.file.KeyMemory;
 import io.mergepool.storage.memtable.MemtableSize;
 import java.time.Duration;
@@ -23,8 +24,8 @@ import java.util.Optional;
 /**
  * One shard's part of the node's {@link Backlog} and of its memory, from the claim to the release.
  *
- * <p>A shard whose delta files do not fit in memory is <em>unloaded</em>: it serves no request, and has the pool merge
- * them.
+ * <p>A shard whose delta files or file metadata do not fit in memory is <em>unloaded</em>: it serves no request, and has the pool merge
+ * its delta files.
  */
 public final class ShardBacklog implements AutoCloseable {
     /** The heap size of an empty shard's state machines and table. */
@@ -38,7 +39,7 @@ public final class ShardBacklog implements AutoCloseable {
 
     private static final String UNLOADED_MESSAGE =
             "The shard's backlog does not fit in the memory of its new owner, which serves it once the pool has merged it."
-                    + " A shard with very long keys may need another node or a larger heap instead";
+                    + " A shard whose file metadata does not fit needs another node, a larger heap or the removal of data instead";
 
     private static final Duration UNLOADED_READ_RETRY_AFTER = Duration.ofSeconds(1);
 
@@ -111,10 +112,10 @@ public final class ShardBacklog implements AutoCloseable {
                 - MemtableSize.estimateAbsentColumnBytes(schema, deltas);
     }
 
-    /** Returns the heap size of the keys in the metadata of the files of {@code manifest}, once its deltas are merged. */
+    /** Returns the heap size of the base files of {@code manifest}, and of the page keys that a merge of its deltas adds. */
     public static long estimateKeyBytes(Manifest manifest) {
         List<FileMetadata> deltas = KeyRanges.selectFiles(manifest.getFilesList(), FileKind.DELTA);
-        return KeyMemory.estimateFileBytes(manifest.getFilesList())
+        return BaseFileMemory.estimateFileBytes(manifest.getFilesList())
                 + new KeyMemory(TableSchema.fromMessage(manifest.getSchema()))
                         .estimateRowBytes(KeyRanges.sumRows(deltas), DeltaFile.sumExpandedBytes(deltas));
     }
@@ -242,7 +243,7 @@ public final class ShardBacklog implements AutoCloseable {
         deltaRowCount = KeyRanges.sumRows(deltas);
         areFilesLoadable = fitsInChunks(deltas);
         largeRowBytes = sumLargeRowBytes(deltas);
-        fileKeyBytes = KeyMemory.estimateFileBytes(files);
+        fileKeyBytes = BaseFileMemory.estimateFileBytes(files);
         deltaBytes = DeltaFile.sumExpandedBytes(deltas);
         absentColumnBytes = MemtableSize.estimateAbsentColumnBytes(schema, deltas);
         // No flush can remove the only delta file, so counting it would limit the number of shards.

@@ -161,13 +161,11 @@ public final class BaseFile extends Segment {
 
     /** Returns the approximate heap size of the file's footer, page directory and bitmap. */
     public long estimateMemoryBytes() {
-        long pageCount = reader.getPageCount();
-        return 2048
-                + schema.columns().size() * (192 + 64 * pageCount)
-                + (pageCount + 2) * 48
-                + KeyMemory.COPY_COUNT
-                        * ((long) reader.getPageFirstKeys().data().length + minKey.length + maxKey.length)
-                + reader.getRowCount() / Byte.SIZE;
+        return BaseFileMemory.estimateBytes(
+                schema.columns().size(),
+                reader.getPageCount(),
+                (long) reader.getPageFirstKeys().data().length + minKey.length + maxKey.length,
+                reader.getRowCount());
     }
 
     /** Counts the table's columns, the sequences and the tombstone flags. */

@@ -3,11 +3,9 @@ package io.mergepool.storage.file;
 import io.mergepool.common.ValueLimits;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.parquet.BaseFileWriter;
-import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.TypeKind;
-import java.util.List;
 
-/** Estimates the heap size of the page keys and key bounds of one table's base files, before those are opened or written. */
+/** Estimates the heap size of the page keys and key bounds of one table's base files, before those are written. */
 public final class KeyMemory {
     /** The reader or the metadata has one copy of each key, and {@link BaseFile} another. */
     static final int COPY_COUNT = 2;
@@ -26,15 +24,6 @@ public final class KeyMemory {
                 2.0
                         * maxKeyBytes
                         / BaseFileWriter.computePageBytes(schema.columns().size()));
-    }
-
-    public static long estimateFileBytes(List<FileMetadata> files) {
-        return COPY_COUNT
-                * files.stream()
-                        .mapToLong(file -> file.getPageKeyBytes()
-                                + file.getMinKey().size()
-                                + file.getMaxKey().size())
-                        .sum();
     }
 
     /** Returns the size for a file of the given rows, if their keys are as long as the table and their size allow. */

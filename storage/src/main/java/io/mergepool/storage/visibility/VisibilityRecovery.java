@@ -1,17 +1,12 @@
 package io.mergepool.storage.visibility;
 
 import io.mergepool.format.encoding.ByteOutput;
-import io.mergepool.format.key.KeyCodec;
-import io.mergepool.format.vector.BytesVector;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.storage.file.BaseFile;
 import io.mergepool.storage.file.FileSet;
-import io.mergepool.storage.file.SortedRun;
 import io.mergepool.storage.index.KeyIndexCursor;
-import io.mergepool.storage.memtable.Memtable;
 import io.mergepool.storage.scan.KeyBounds;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -127,52 +122,5 @@ public final class VisibilityRecovery {
                 deadRows.set(rowIndex - startRow);
             }
         }
-    }
-
-    /**
-     * Hides the older of each in-memory row from {@code firstSequence} on, which have {@code keys}, and a file row with
-     * its key. Merges are installed in any order, so a delta file can be older than a base file. Call it before the first
-     * snapshot is taken. Blocks.
-     */
-    public void hideOlderVersions(Memtable rows, BytesVector keys, long firstSequence) {
-        List<Integer> ascendingKeyIndexes = IntStream.rangeClosed(0, Math.toIntExact(rows.lastSequence - firstSequence))
-                .boxed()
-                .sorted((left, right) -> KeyCodec.compareKeys(keys, left, keys, right))
-                .toList();
-        KeyIndexCursor cursor = new KeyIndexCursor();
-        for (SortedRun run : selectRuns(firstSequence, /* isOlder= */ false)) {
-            int[] runPages = IntStream.range(0, ascendingKeyIndexes.size())
-                    .map(keyIndex -> run.findPage(keys.data(), keys.getStart(keyIndex), keys.getEnd(keyIndex)))
-                    .toArray();
-            IntStream.of(runPages)
-                    .filter(runPage -> runPage >= 0)
-                    .distinct()
-                    .forEach(runPage -> run.getFile(runPage).prefetchKeyPage(run.getPageIndex(runPage)));
-            Map<BaseFile, SequenceReader> sequences = new HashMap<>();
-            for (int keyIndex : ascendingKeyIndexes) {
-                if (runPages[keyIndex] < 0) {
-                    continue;
-                }
-                BaseFile file = run.getFile(runPages[keyIndex]);
-                int pageIndex = run.getPageIndex(runPages[keyIndex]);
-                int rowIndex =
-                        cursor.findRow(file, pageIndex, keys.data(), keys.getStart(keyIndex), keys.getEnd(keyIndex));
-                if (rowIndex >= 0) {
-                    long sequence = firstSequence + keyIndex;
-                    RowReference olderRow =
-                            sequences.computeIfAbsent(file, SequenceReader::new).getSequence(rowIndex) < sequence
-                                    ? new RowReference(file, rowIndex)
-                                    : rows.getRow(sequence);
-                    olderRow.segment().hideRow(olderRow.rowIndex());
-                }
-            }
-        }
-    }
-
-    /** Returns the runs of the files whose rows all precede {@code sequence}, or those of the other files. */
-    public List<SortedRun> selectRuns(long sequence, boolean isOlder) {
-        return SortedRun.groupFiles(fileSet.files.stream()
-                .filter(file -> (file.metadata.getMaxSequence() < sequence) == isOlder)
-                .toList());
     }
 }
