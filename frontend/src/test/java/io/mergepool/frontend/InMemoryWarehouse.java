@@ -38,6 +38,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /**
  * A warehouse with one sorted map per table. A tenant's token is its name followed by "-token".
@@ -189,6 +190,11 @@ final class InMemoryWarehouse implements Warehouse {
             @Override
             public void addRows(TableDefinition table, RowBatch rows) {
                 batches.add(new TableRows(table, rows));
+            }
+
+            @Override
+            public long retainShards(IntPredicate isRetained) {
+                throw new UnsupportedOperationException();
             }
 
             @Override

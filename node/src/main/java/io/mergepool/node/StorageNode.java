@@ -242,7 +242,7 @@ final class StorageNode implements Incarnation {
                 .schedulePass();
         catalog.addChangeListener(snapshot -> cacheEraser.handleCatalogChange(snapshot.getMessage()));
         warehouse = new GroupWarehouse(
-                catalog, tenants, tables, router, new BatchRouter(catalog, host, router, requestThreads));
+                catalog, tenants, tables, router, new BatchRouter(catalog, host, router, requestThreads), host);
         sql = new FlightSqlService(
                 warehouse,
                 new GroupQueryRunner(queryEngine, catalog, tenantName -> {

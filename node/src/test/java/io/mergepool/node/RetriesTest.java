@@ -10,6 +10,7 @@ import io.mergepool.common.ListenerOptions;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.arrow.vector.BigIntVector;
 import org.apache.arrow.vector.Float8Vector;
+import org.apache.arrow.vector.VarCharVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -365,6 +367,37 @@ class RetriesTest {
         }
 
         assertThat(first.queryRows("SELECT CAST(n AS DOUBLE) FROM t")).containsExactly(List.of(otherValue));
+    }
+
+    @Test
+    void ingestsThatAreEqualOnlyInFormerTypeAreTwoRequests() {
+        first.execute("DELETE FROM t");
+        ingestText(1, "08");
+        first.execute("DELETE FROM t");
+        replaceColumn("VARCHAR");
+        ingestText(1, "08");
+        assertThat(first.queryRows("SELECT n FROM t")).isEmpty();
+
+        for (String text : List.of("7", "007", "7")) {
+            ingestText(2, text);
+        }
+        assertThat(first.queryRows("SELECT n FROM t")).containsExactly(List.of("007"));
+
+        first.execute("DELETE FROM t");
+        replaceColumn("DECIMAL(12, 2)");
+        ingestText(2, "007");
+        assertThat(first.queryRows("SELECT n FROM t")).isEmpty();
+    }
+
+    private void ingestText(long batchNumber, String text) {
+        BigIntVector keys = new BigIntVector("k", first.getAllocator());
+        VarCharVector values = new VarCharVector("n", first.getAllocator());
+        keys.setSafe(0, 500);
+        values.setSafe(0, text.getBytes(StandardCharsets.UTF_8));
+        try (VectorSchemaRoot rows = VectorSchemaRoot.of(keys, values)) {
+            rows.setRowCount(1);
+            first.ingest("t", rows, "p", batchNumber);
+        }
     }
 
     private void replaceColumn(String type) {

@@ -5,6 +5,7 @@ import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.RequestId;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The upserts and tombstones of one atomic change of a tenant's tables. It reserves their memory. For one thread at a time. */
@@ -14,6 +15,14 @@ public interface ChangeSet extends AutoCloseable {
      * Blocks only once the rows exceed one commit record.
      */
     void addRows(TableDefinition table, RowBatch rows);
+
+    /**
+     * Removes the rows of all other shards from the changes of a single table, and returns the number of the remaining rows. The
+     * commit still checks the table. May block like {@link #addRows}.
+     *
+     * @param isRetained is called only with the indexes of shards that have rows
+     */
+    long retainShards(IntPredicate isRetained);
 
     /**
      * Logs all rows or none, and completes when they are durable and visible. The result is the outcome of {@code header}, or

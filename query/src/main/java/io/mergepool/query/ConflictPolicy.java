@@ -56,7 +56,6 @@ public final class ConflictPolicy {
         return reads.toBuilder()
                 .setStatementId(statementId)
                 .setPriorityMillis(Comparators.min(priority, MAX_PRIORITY).toMillis())
-                .setMayInsertKeys(mayInsertKeys)
                 .setDelaysBlindWrites(conflictCount == 0 && wasShort)
                 .setBlindWriteRule(isAsOfSnapshot() ? asOfRule : BlindWriteRule.REFUSE)
                 .build();

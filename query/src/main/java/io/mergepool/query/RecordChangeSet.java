@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
+import io.mergepool.format.key.KeyCodec;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.CommitOutcome;
@@ -13,6 +14,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Holds its rows in memory, and sends them in the commit record. */
@@ -51,6 +54,23 @@ public final class RecordChangeSet implements ChangeSet {
                                 : new TableBuffer(buffer.table().mergeNames(table), buffer.batches()))
                 .batches()
                 .addBatch(rows);
+    }
+
+    @Override
+    public long retainShards(IntPredicate isRetained) {
+        long rowCount = 0;
+        for (TableBuffer buffer : buffersByTableId.values()) {
+            RowBatch rows = buffer.batches().concatenateBatches();
+            int[] shardIndexes = new KeyCodec(buffer.table().schema())
+                    .computeShardIndexes(rows, buffer.table().shardCount());
+            int[] rowIndexes = IntStream.range(0, rows.rowCount())
+                    .filter(rowIndex -> isRetained.test(shardIndexes[rowIndex]))
+                    .toArray();
+            buffer.batches().clearBatches();
+            buffer.batches().addBatch(RowBatches.selectRows(rows, rowIndexes, rowIndexes.length));
+            rowCount += rowIndexes.length;
+        }
+        return rowCount;
     }
 
     /** Returns the rows that were added, as one batch for each table. */

@@ -5,6 +5,7 @@ import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.RequestId;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps its rows for one commit record, and moves them to a bulk commit once they exceed that. */
@@ -28,6 +29,11 @@ final class SpillingChangeSet implements ChangeSet {
             }
         }
         delegate.addRows(table, rows);
+    }
+
+    @Override
+    public long retainShards(IntPredicate isRetained) {
+        return delegate.retainShards(isRetained);
     }
 
     @Override

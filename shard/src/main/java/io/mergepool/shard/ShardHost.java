@@ -7,6 +7,7 @@ import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.IndexQuery;
 import io.mergepool.protocol.JobDelay;
+import io.mergepool.protocol.LedgerOutcome;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.Manifest;
@@ -15,6 +16,7 @@ import io.mergepool.protocol.RenewAttemptRequest;
 import io.mergepool.protocol.RenewAttemptResponse;
 import io.mergepool.protocol.ReportAttemptRequest;
 import io.mergepool.protocol.ReportAttemptResponse;
+import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardBacklogSizes;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.SyntheticJobs;
@@ -115,6 +117,12 @@ public interface ShardHost {
 
     /** Returns the highest batch number of {@code producerId} that the shard has applied, or -1 if there is none. */
     CompletableFuture<Long> findLastBatchNumber(ShardId shard, String producerId);
+
+    /**
+     * Returns what a release before format version 4 has applied of a request in {@code shard}. Fails with INVALID_ARGUMENT if
+     * only format version 1 could have applied it, and its batch number is below the producer's last.
+     */
+    CompletableFuture<LedgerOutcome> findLedgerOutcome(ShardId shard, RequestId requestId);
 
     /** While this node is cut off from the larger part of its group, it resigns from its log streams and claims none. */
     void setIsolated(boolean isIsolated);

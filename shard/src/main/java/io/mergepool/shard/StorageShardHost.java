@@ -10,6 +10,7 @@ import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.IndexQuery;
 import io.mergepool.protocol.JobDelay;
+import io.mergepool.protocol.LedgerOutcome;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.Manifest;
@@ -18,6 +19,7 @@ import io.mergepool.protocol.RenewAttemptRequest;
 import io.mergepool.protocol.RenewAttemptResponse;
 import io.mergepool.protocol.ReportAttemptRequest;
 import io.mergepool.protocol.ReportAttemptResponse;
+import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardBacklogSizes;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.SyntheticJobs;
@@ -26,6 +28,7 @@ import io.mergepool.shard.bulk.BulkCommits;
 import io.mergepool.shard.catalog.TenantCatalogs;
 import io.mergepool.shard.compaction.ShardCompaction;
 import io.mergepool.shard.ledger.LedgerStates;
+import io.mergepool.shard.ledger.RequestLookup;
 import io.mergepool.shard.ownership.LeaseStamper;
 import io.mergepool.shard.ownership.NodeMember;
 import io.mergepool.shard.ownership.OwnedShard;
@@ -348,6 +351,16 @@ public final class StorageShardHost implements ShardHost {
             return owned.getLedger()
                     .findLastBatchNumber(LedgerStates.hashProducerId(producerId))
                     .thenCombine(owned.getApplier().getPublication(), (batchNumber, _) -> batchNumber);
+        });
+    }
+
+    @Override
+    public CompletableFuture<LedgerOutcome> findLedgerOutcome(ShardId shard, RequestId requestId) {
+        return callAfterAcknowledgedWrites(shard, () -> {
+            OwnedShard owned = shards.getServingShard(shard);
+            return context.continueOnLoop(owned.getLedgerCheckpoints().expireVersion1Entries())
+                    .thenCompose(_ ->
+                            owned.getLedger().readOutcome(new RequestLookup(LedgerStates.createRequest(requestId))));
         });
     }
 

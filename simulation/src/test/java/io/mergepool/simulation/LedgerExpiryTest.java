@@ -10,6 +10,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.protocol.LedgerOutcome;
 import io.mergepool.protocol.ProducerState;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
@@ -54,7 +55,8 @@ class LedgerExpiryTest {
         recordInShardLedger("weekly");
         script.restartOwner();
         simulator.advanceTime(Duration.ofSeconds(20));
-        appendRowDirectly("weekly", 1);
+        Version4Slots.logRowAndKillOwner(script, 1, createRequestId("weekly", 1));
+        script.acquireOnNewNode("second");
         simulator.advanceTime(RETENTION.multipliedBy(2));
         script.restartOwner();
 
@@ -80,8 +82,8 @@ class LedgerExpiryTest {
     void acknowledgesRepeatOfEarlierBatchOfFormatVersion1() {
         storeVersion1Producer("nightly", 2);
 
-        assertThatCode(() -> writeRow("nightly", 1)).doesNotThrowAnyException();
-        assertThat(script.queryRows()).isEmpty();
+        assertThatCode(() -> assertThat(findState("nightly")).isEqualTo(LedgerOutcome.State.APPLIED))
+                .doesNotThrowAnyException();
     }
 
     @Test
@@ -89,14 +91,15 @@ class LedgerExpiryTest {
         storeVersion1Producer("nightly", 1);
 
         simulator.advanceTime(RETENTION.minusSeconds(10));
-        writeRow("nightly", 1);
-        assertThat(script.queryRows()).isEmpty();
+        assertThat(findState("nightly")).isEqualTo(LedgerOutcome.State.APPLIED);
         simulator.advanceTime(Duration.ofSeconds(30));
-        // The leader has indexed the repeat. Format version 1 would drop this number with any content.
-        script.writeRows(
-                script.createUpserts(1, 1),
-                createRequestId("nightly", 1).toBuilder().setFingerprint(1).build());
-        assertThat(script.queryRows()).containsOnlyKeys(1L);
+        assertThat(findState("nightly")).isEqualTo(LedgerOutcome.State.ABSENT);
+    }
+
+    private LedgerOutcome.State findState(String producerId) {
+        return simulator
+                .waitForResult(script.owner.host.findLedgerOutcome(SHARD, createRequestId(producerId, 1)))
+                .getState();
     }
 
     @Test
@@ -111,7 +114,9 @@ class LedgerExpiryTest {
         byte[] content = script.cluster.bucket.readObject(name).orElseThrow();
         script.putObject(name, new byte[content.length]);
 
-        appendRowDirectly("new", 2);
+        assertThatThrownBy(() -> findState("new")).hasMessageContaining(name);
+        Version4Slots.logRowAndKillOwner(script, 2, createRequestId("new", 1));
+        script.owner = script.startNode("second");
         acquireShardRepeatedly();
         assertThatThrownBy(script::queryRows)
                 .hasMessageContaining(name)
@@ -156,10 +161,5 @@ class LedgerExpiryTest {
     private void writeRow(String producerId, long rowId) {
         simulator.waitForResult(script.owner.writer.writeRows(
                 SHARD, BatchCodec.encode(script.createUpserts(1, rowId)), createRequestId(producerId, 1)));
-    }
-
-    private void appendRowDirectly(String producerId, long rowId) {
-        simulator.waitForResult(script.owner.writer.commitRows(
-                Map.of(SHARD, BatchCodec.encode(script.createUpserts(1, rowId))), createRequestId(producerId, 1)));
     }
 }

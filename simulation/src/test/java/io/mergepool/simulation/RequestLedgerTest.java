@@ -4,17 +4,18 @@ import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static io.mergepool.simulation.ScriptedCluster.createRequestId;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import io.mergepool.common.SafetyRule;
-import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.memory.MemoryUse;
+import io.mergepool.protocol.LedgerOutcome;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.ShardId;
-import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.testsupport.DetectsRemoval;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -25,25 +26,52 @@ class RequestLedgerTest {
     private final Simulator simulator = script.simulator;
 
     @DetectsRemoval(SafetyRule.OWNER_DROPS_REPEAT_OF_EARLIER_FORMAT)
-    void completesRequestThatOnlyOneShardApplied() {
+    void replayDropsRepeatThatLeaderOfFormatVersion4HasLogged() {
+        recordRequestsInRuns();
+        Version4Slots.logRowAndKillOwner(script, 1, createRequestId("producer-0", 7));
+        script.acquireOnNewNode("second");
+        Version4Slots.logRowAndKillOwner(script, 2, createRequestId("producer-0", 6));
+        script.acquireOnNewNode("third");
+
+        assertThat(script.queryRows()).containsOnlyKeys(2L);
+        script.restartOwner();
+        assertThat(script.queryRows()).containsOnlyKeys(2L);
+        assertThat(findLastBatchNumber("producer-0")).isEqualTo(7);
+    }
+
+    @Test
+    void reportsRequestOnlyInShardThatHasAppliedIt() {
         ShardId otherShard = SHARD.toBuilder().setShardIndex(1).build();
-        IntStream.range(0, 3)
-                .forEach(round -> recordRequests(index -> createRequestId("producer-" + (round * 1000 + index), 7)));
+        recordRequestsInRuns();
         script.restartOwner();
         script.createShard(otherShard, "tenant");
-        simulator.advanceTime(Duration.ofSeconds(2));
 
-        byte[] rows = BatchCodec.encode(script.createUpserts(1, 1));
-        simulator.waitForResult(script.owner.writer.commitRows(
-                ImmutableMap.of(SHARD, rows, otherShard, rows), createRequestId("producer-0", 7)));
-        simulator.advanceTime(Duration.ofSeconds(1));
+        assertThat(findOutcome(SHARD, 7).getState()).isEqualTo(LedgerOutcome.State.APPLIED);
+        assertThat(findOutcome(SHARD, 6))
+                .isEqualTo(LedgerOutcome.newBuilder().setLastBatchNumber(7).build());
+        assertThat(findOutcome(otherShard, 7).getState()).isEqualTo(LedgerOutcome.State.ABSENT);
+        assertThat(findOutcome(otherShard, 7).getIsLedgerEmpty()).isTrue();
+    }
 
-        assertThat(TestTable.readRows(simulator, script.owner.host.acquireSnapshot(otherShard)))
-                .containsOnlyKeys(1L);
-        assertThat(script.queryRows()).isEmpty();
+    @Test
+    void ownerDropsNothingThatLeaderHasLogged() {
+        recordRequestsInRuns();
+
+        script.writeRows(script.createUpserts(1, 1), createRequestId("producer-0", 7));
+
+        assertThat(script.queryRows()).containsOnlyKeys(1L);
         script.restartOwner();
-        assertThat(script.queryRows()).isEmpty();
-        assertThat(findLastBatchNumber("producer-0")).isEqualTo(7);
+        assertThat(script.queryRows()).containsOnlyKeys(1L);
+    }
+
+    private LedgerOutcome findOutcome(ShardId shard, long batchNumber) {
+        return simulator.waitForResult(
+                script.owner.host.findLedgerOutcome(shard, createRequestId("producer-0", batchNumber)));
+    }
+
+    private void recordRequestsInRuns() {
+        IntStream.range(0, 3)
+                .forEach(round -> recordRequests(index -> createRequestId("producer-" + (round * 1000 + index), 7)));
     }
 
     @DetectsRemoval(SafetyRule.SWEEP_SKIPS_LEDGER_RUNS)
@@ -67,23 +95,23 @@ class RequestLedgerTest {
     }
 
     @DetectsRemoval(SafetyRule.DISCARDED_BATCHES_COUNT_AS_UNFLUSHED)
-    void nextOwnerReplaysBatchWhoseLedgerLookupOutlastsRelease() {
+    void nextOwnerReplaysBatchWhoseLedgerLookupEndsInRelease() {
         script.upsertRows(1, 1);
-        IntStream.range(0, 3)
-                .forEach(round -> recordRequests(index -> createRequestId("producer-" + (round * 1000 + index), 7)));
-        script.restartOwner();
-        simulator.advanceTime(Duration.ofSeconds(2));
-        script.cluster.bucket.setFaultScript(request -> request.operation() == SimulatedBucket.Operation.GET
-                        && request.key().startsWith(BucketLayout.getFilePrefix(SHARD))
-                ? SimulatedBucket.Fault.HOLD
-                : SimulatedBucket.Fault.NONE);
-        simulator.waitForResult(script.owner.writer.commitRows(
-                Map.of(SHARD, BatchCodec.encode(script.createUpserts(1, 2))), createRequestId("producer-0", 3)));
-        simulator.advanceTime(Duration.ofSeconds(1));
-        assertThat(script.queryRows()).containsOnlyKeys(1L);
+        recordRequestsInRuns();
+        script.requestCompaction(true);
+        Version4Slots.logRowAndKillOwner(script, 2, createRequestId("producer-0", 3));
+        String formerOwnerId = script.getManifest().getOwnerId();
+        SimulatedNode replayer = script.startNode("replayer");
+        script.waitUntil(() -> script.cluster.bucketChecker.isRevoked(formerOwnerId));
+        Map<String, byte[]> runs = Maps.toMap(
+                LedgerStates.listRunNames(script.getManifest().getLedger()),
+                name -> script.cluster.bucket.readObject(name).orElseThrow());
+        runs.forEach((name, content) -> script.putObject(name, new byte[content.length]));
+        CompletableFuture<?> acquisition = replayer.acquireShard(SHARD);
+        simulator.advanceTime(Duration.ofSeconds(3));
+        assertThat(acquisition).isCompletedExceptionally();
 
-        simulator.waitForResult(script.owner.host.releaseShard(SHARD));
-        script.cluster.bucket.setFaultScript(_ -> SimulatedBucket.Fault.NONE);
+        runs.forEach(script::putObject);
         script.acquireOnNewNode("second");
 
         assertThat(script.queryRows()).containsOnlyKeys(1L, 2L);

@@ -10,6 +10,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.Identifiers;
 import io.mergepool.common.IngestStreams;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.RepeatSearches;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
@@ -49,8 +50,11 @@ final class IngestHandler implements PutHandler {
     /** A source column can be any number of times larger than its converted form. */
     private static final long MAX_RETAINED_SOURCE_BYTES = 16 << 20;
 
-    private static final Set<String> OPTION_NAMES =
-            Set.of(CallAuthenticator.PRODUCER_ID, CallAuthenticator.BATCH_NUMBER, IngestStreams.OPTION_NAME);
+    private static final Set<String> OPTION_NAMES = Set.of(
+            CallAuthenticator.PRODUCER_ID,
+            CallAuthenticator.BATCH_NUMBER,
+            IngestStreams.OPTION_NAME,
+            RepeatSearches.OPTION_NAME);
 
     private final Session session;
     private final TableDefinition table;
@@ -68,7 +72,7 @@ final class IngestHandler implements PutHandler {
     private final MemoryReservation sourceMemory;
 
     private long convertedSourceBytes;
-    private boolean hasAllBatches = true;
+    private boolean hasAllBatches;
 
     IngestHandler(Session session, CommandStatementIngest command, @Nullable WriteAttempt attempt) {
 
@@ -90,9 +94,27 @@ final class IngestHandler implements PutHandler {
         if (ifExists == TableExistsOption.TABLE_EXISTS_OPTION_REPLACE) {
             throw createUnsupported("Ingest in replace mode");
         }
-        this.writer = new IngestWriter(session, table, attempt);
+        boolean findsRepeat = findsRepeat(command);
+        if (findsRepeat && attempt == null) {
+            throw createInvalidArgument(RepeatSearches.OPTION_NAME + " needs a producer_id and a batch_number");
+        }
+        this.hasAllBatches = !findsRepeat;
+        this.writer = new IngestWriter(session, table, attempt, findsRepeat);
         this.sourceMemory = session.createReservation(MemoryUse.INGEST);
         this.receivedBatches = new BatchBuffer(sourceMemory.createChild());
+    }
+
+    static boolean findsRepeat(CommandStatementIngest command) {
+        return isOptionSet(command, RepeatSearches.OPTION_NAME);
+    }
+
+    static boolean isOptionSet(CommandStatementIngest command, String optionName) {
+        String value = command.getOptionsOrDefault(optionName, "false");
+        if (!value.equals("true") && !value.equals("false")) {
+            throw createInvalidArgument(
+                    "Expected true or false: %s=%s".formatted(optionName, SqlErrors.quoteValue(value)));
+        }
+        return value.equals("true");
     }
 
     static void checkCommand(CommandStatementIngest command) {
@@ -109,7 +131,8 @@ final class IngestHandler implements PutHandler {
         for (String option : command.getOptionsMap().keySet()) {
             if (!OPTION_NAMES.contains(option)) {
                 throw createInvalidArgument("Unknown ingest option " + SqlErrors.quoteValue(option)
-                        + "; expected producer_id, batch_number or " + IngestStreams.OPTION_NAME);
+                        + "; expected producer_id, batch_number, " + RepeatSearches.OPTION_NAME + " or "
+                        + IngestStreams.OPTION_NAME);
             }
         }
     }
@@ -257,6 +280,12 @@ final class IngestHandler implements PutHandler {
 
     @Override
     public CompletableFuture<DoPutUpdateResult> finishRequest() {
+        if (findsRepeat(command)) {
+            return writer.findRepeatedRowCount()
+                    .thenApply(rowCount -> DoPutUpdateResult.newBuilder()
+                            .setRecordCount(rowCount)
+                            .build());
+        }
         DoPutUpdateResult result = DoPutUpdateResult.newBuilder()
                 .setRecordCount(writer.getRowCount())
                 .build();

@@ -16,7 +16,6 @@ import io.mergepool.frontend.arrow.ArrowStreamDecoder;
 import io.mergepool.frontend.statement.WriteAttempt;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.query.Session;
-import io.mergepool.query.value.SqlErrors;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.arrow.flight.impl.FlightServiceGrpc;
@@ -64,12 +63,7 @@ public final class IngestStreamHandler implements PutHandler {
 
     /** Returns whether {@code command} asks for a stream. */
     static boolean isSelected(CommandStatementIngest command) {
-        String value = command.getOptionsOrDefault(IngestStreams.OPTION_NAME, "false");
-        if (!value.equals("true") && !value.equals("false")) {
-            throw createInvalidArgument(
-                    "Expected true or false: %s=%s".formatted(IngestStreams.OPTION_NAME, SqlErrors.quoteValue(value)));
-        }
-        return value.equals("true");
+        return IngestHandler.isOptionSet(command, IngestStreams.OPTION_NAME);
     }
 
     private static <Q, R> ServerCall<Q, R> announceSupport(ServerCall<Q, R> call) {

@@ -50,7 +50,10 @@ record PutCommands(Session session, CallAuthenticator.Caller caller, StatementCa
                 RequestId requestId = caller.findRequestId(ingest.getOptionsMap());
                 WriteAttempt attempt =
                         requestId == null ? null : caller.createWriteAttempt(session, requestId, ingest.getTable());
-                Optional.ofNullable(attempt).ifPresent(ingestListener);
+                // The error of a search must not end the attempts of the request that it looks for.
+                Optional.ofNullable(attempt)
+                        .filter(_ -> !IngestHandler.findsRepeat(ingest))
+                        .ifPresent(ingestListener);
                 yield new IngestHandler(session, ingest, attempt);
             }
             case "CommandStatementUpdate" -> {

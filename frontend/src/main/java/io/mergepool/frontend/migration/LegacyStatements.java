@@ -48,8 +48,13 @@ public record LegacyStatements(ObjectStore store, String prefix) {
      * and not completed, because running it again could change a row twice.
      *
      * @param requestId has the statement's fingerprint
+     * @param completionCheck returns the row count of a complete statement whose record has none
      */
-    public OptionalLong findRowCount(String tenantName, long tenantId, RequestId requestId) {
+    public OptionalLong findRowCount(
+            String tenantName,
+            long tenantId,
+            RequestId requestId,
+            Function<StatementRecord, OptionalLong> completionCheck) {
         HashCode hash = hashParts(
                 tenantName,
                 Long.toString(requestId.getBatchNumber()),
@@ -61,13 +66,13 @@ public record LegacyStatements(ObjectStore store, String prefix) {
         if (record.getExpiryMillis() <= System.currentTimeMillis() || record.hasAbort()) {
             return OptionalLong.empty();
         }
-        if (!record.hasCompletedRowCount()) {
-            throw new MergepoolException(
-                    ErrorCode.INVALID_ARGUMENT,
-                    "A release before 0.4.0 began the statement with batch_number=%d and may have applied a part of it. Check table %s, and use a new batch number for the rest"
-                            .formatted(requestId.getBatchNumber(), record.getTableName()));
-        }
-        return OptionalLong.of(record.getCompletedRowCount());
+        return OptionalLong.of(
+                record.hasCompletedRowCount()
+                        ? record.getCompletedRowCount()
+                        : completionCheck
+                                .apply(record)
+                                .orElseThrow(() ->
+                                        LegacyRequest.createPartlyAppliedError(requestId, record.getTableName())));
     }
 
     /** Returns the highest batch number of a producer's statements. An empty {@code tableName} stands for all tables. */

@@ -7,10 +7,13 @@ import io.mergepool.common.ErrorReason;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.frontend.migration.LegacyRequest;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRequest;
+import io.mergepool.protocol.RequestId;
 import io.mergepool.query.ChangeSet;
 import io.mergepool.query.ConflictPolicy;
+import io.mergepool.query.LedgerOutcomes;
 import io.mergepool.query.ReadTracker;
 import io.mergepool.query.RunningStatement;
 import io.mergepool.query.Session;
@@ -19,6 +22,7 @@ import io.mergepool.sql.plan.StatementPlan;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -94,11 +98,29 @@ final class DmlExecution {
     }
 
     private CommitOutcome commitPlan(RunningStatement statement, StatementPlan.RowChanges plan) {
+        LegacyRequest legacy = attempt == null
+                ? LegacyRequest.fromStatement(plan, RequestId.getDefaultInstance(), LedgerOutcomes.NONE)
+                : LegacyRequest.fromStatement(
+                        plan,
+                        attempt.requestId(),
+                        session.warehouse()
+                                .findLedgerOutcomes(plan.table(), attempt.requestId())
+                                .join());
+        OptionalLong legacyRowCount = legacy.findCompletedRowCount();
+        if (legacyRowCount.isPresent()) {
+            try (ChangeSet changes = session.createChangeSet(statement::checkNotCancelled)) {
+                return commitChanges(
+                        statement,
+                        plan.table().tableId(),
+                        changes,
+                        createRequest(legacyRowCount.getAsLong()).build());
+            }
+        }
         ConflictPolicy policy = new ConflictPolicy(statement.getStatementId(), plan instanceof StatementPlan.Insert);
         try (RowQueues.Entry queueEntry = rowQueues.tryAddStatement(plan)) {
             while (true) {
                 try {
-                    return commitEvaluation(statement, plan, policy, queueEntry);
+                    return commitEvaluation(statement, plan, legacy, policy, queueEntry);
                 } catch (RuntimeException cause) {
                     MergepoolException error = GrpcErrors.toMergepoolException(cause);
                     boolean isConflict = error.getReason() == ErrorReason.CONFLICT;
@@ -122,6 +144,7 @@ final class DmlExecution {
     private CommitOutcome commitEvaluation(
             RunningStatement statement,
             StatementPlan.RowChanges plan,
+            LegacyRequest legacy,
             ConflictPolicy policy,
             RowQueues.@Nullable Entry queueEntry) {
         Optional<CommitOutcome> chainedOutcome = queueEntry == null
@@ -136,7 +159,8 @@ final class DmlExecution {
         try (ChangeSet changes = session.createChangeSet(statement::checkNotCancelled)) {
             ChangeEvaluator evaluator = new ChangeEvaluator(session, statement, reads, changes);
             long rowCount = evaluator.evaluatePlan(plan);
-            CommitRequest.Builder request = createRequest(rowCount);
+            CommitRequest.Builder request =
+                    createRequest(legacy.removeAppliedRows(changes, rowCount, reads.hasReads()));
             if (rowCount == 0) {
                 // The statement takes effect at its snapshot, like a query.
                 releasePriority(policy);

@@ -6,9 +6,12 @@ import io.mergepool.format.Column;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.vector.ColumnVector;
+import io.mergepool.protocol.TypedContent;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * Hashes the rows of an ingest as they arrive. The result depends on the columns' names and on their values in order. It does not
@@ -64,5 +67,18 @@ final class IngestFingerprint {
             hash = Fingerprints.addWord(hash, index);
         }
         return hash;
+    }
+
+    /** Returns nothing if the rows have no value in one of {@code replacedIndexes}, the {@code columns} that had another type. */
+    Optional<TypedContent> findTypedContent(List<Column> columns, Set<Integer> replacedIndexes) {
+        return replacedIndexes.stream()
+                .filter(nonNullColumnIndexes::get)
+                .map(columns::get)
+                .map(column -> Fingerprints.addType(Fingerprints.hashColumnName(column.name()), column.type()))
+                .reduce(Long::sum)
+                .map(typeHash -> TypedContent.newBuilder()
+                        .setTypeHash(typeHash)
+                        .setRowHash(computeHash(Map.of()))
+                        .build());
     }
 }

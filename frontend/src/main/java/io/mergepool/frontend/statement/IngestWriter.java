@@ -1,36 +1,51 @@
 package io.mergepool.frontend.statement;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
+import static java.util.Objects.requireNonNull;
 
+import io.grpc.Context;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
+import io.mergepool.frontend.migration.LegacyRequest;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
+import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRecord;
 import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.RequestId;
+import io.mergepool.protocol.RequestIdentity;
 import io.mergepool.query.ChangeSet;
+import io.mergepool.query.LedgerOutcomes;
 import io.mergepool.query.Session;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.TableDefinition;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Validates the batches of one ingest and commits them together, so that a bad row changes nothing. For one thread at a time. */
 public final class IngestWriter implements AutoCloseable {
+    private final Session session;
     private final TableDefinition table;
     private final @Nullable WriteAttempt attempt;
     private final ChangeSet changes;
     private final MemoryReservation fingerprintMemory;
     private final IngestFingerprint fingerprint;
     private final FormerTypeHashes formerTypeHashes;
+    private final @Nullable RepeatSearch search;
     private @Nullable TableDefinition usedTable;
     private long rowCount;
     private long sizeBytes;
 
-    public IngestWriter(Session session, TableDefinition table, @Nullable WriteAttempt attempt) {
+    /** @param findsRepeat whether the rows are only looked up, which requires {@code attempt} */
+    public IngestWriter(Session session, TableDefinition table, @Nullable WriteAttempt attempt, boolean findsRepeat) {
+        this.search = findsRepeat ? new RepeatSearch(session, table) : null;
+        this.session = session;
         this.table = table;
         this.attempt = attempt;
         this.fingerprint = new IngestFingerprint(
@@ -79,9 +94,25 @@ public final class IngestWriter implements AutoCloseable {
             fingerprintMemory.reserveBytes(fingerprint.getSizeBytes() - fingerprintMemory.getUsedBytes());
             formerTypeHashes.addBatch(rows.rowCount(), converter);
         }
-        changes.addRows(usedTable, rows);
+        if (search == null) {
+            changes.addRows(usedTable, rows);
+        }
         rowCount += rows.rowCount();
         sizeBytes += batchBytes;
+        if (search != null) {
+            search.addPrefix(this::identifyRows);
+        }
+    }
+
+    /** Completes with the number of leading rows that an earlier ingest with this request id has committed. Stores nothing. */
+    public CompletableFuture<Long> findRepeatedRowCount() {
+        RepeatSearch.Prefix allRows = identifyRows();
+        return CompletableFuture.supplyAsync(
+                () -> requireNonNull(search).findRepeatedRowCount(allRows), createExecutor());
+    }
+
+    private static Executor createExecutor() {
+        return Context.current().fixedContextExecutor(Thread::startVirtualThread);
     }
 
     /** Completes when all rows are durable and visible. Blocks only if {@link #hasStagedRows}. */
@@ -95,11 +126,35 @@ public final class IngestWriter implements AutoCloseable {
                     : changes.commitChanges(
                             null, CommitRequest.newBuilder().setRecord(header).build());
         }
-        RequestId.Builder contentId = attempt.requestId().toBuilder();
-        if (rowCount > 0) {
-            contentId.setFingerprint(fingerprint.computeHash(formerTypeHashes.getColumnHashes()));
+        if (rowCount == 0) {
+            return attempt.commitIngest(changes, header.build(), attempt.requestId());
         }
-        return attempt.commitIngest(changes, header.build(), contentId.build());
+        RepeatSearch.Prefix allRows = identifyRows();
+        RequestId contentId = allRows.requestId();
+        header.setRequest(allRows.identity());
+        CompletableFuture<LedgerOutcomes> lookup = session.warehouse().findLedgerOutcomes(table, contentId);
+        Function<LedgerOutcomes, CompletableFuture<CommitOutcome>> commit = outcomes -> {
+            var _ = LegacyRequest.fromIngest(table, contentId, outcomes).removeAppliedRows(changes, rowCount, false);
+            return attempt.commitIngest(changes, header.build(), contentId);
+        };
+        // An owner's answer arrives on a thread that must neither block nor encode rows.
+        return lookup.state() == Future.State.SUCCESS
+                ? commit.apply(lookup.resultNow())
+                : lookup.thenComposeAsync(commit, createExecutor());
+    }
+
+    private RepeatSearch.Prefix identifyRows() {
+        Map<Integer, Long> columnHashes = formerTypeHashes.getColumnHashes();
+        RequestIdentity.Builder identity = RequestIdentity.newBuilder().setTableId(table.tableId());
+        fingerprint
+                .findTypedContent(table.schema().columns(), columnHashes.keySet())
+                .ifPresent(identity::setTypedContent);
+        return new RepeatSearch.Prefix(
+                requireNonNull(attempt).requestId().toBuilder()
+                        .setFingerprint(fingerprint.computeHash(columnHashes))
+                        .build(),
+                identity.build(),
+                rowCount);
     }
 
     @Override

@@ -276,7 +276,10 @@ public final class StatementCache {
                         () -> createInvalidArgument("The statement returns rows; run it as a query, not as an update"));
         OptionalLong legacyRowCount = requestId != null && session.warehouse().mayHaveLegacyStatements()
                 ? legacyStatements.findRowCount(
-                        session.tenantName(), caller.access().getTenantId(), requestId)
+                        session.tenantName(),
+                        caller.access().getTenantId(),
+                        requestId,
+                        record -> session.warehouse().findLegacyRowCount(record, requestId))
                 : OptionalLong.empty();
         return legacyRowCount.orElseGet(() -> new DmlExecution(
                         session,

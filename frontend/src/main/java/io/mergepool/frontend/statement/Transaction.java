@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -150,6 +151,11 @@ public final class Transaction implements AutoCloseable {
                                 columns.size(),
                                 index -> columns.get(index).type().isBytes()));
             }
+        }
+
+        @Override
+        public long retainShards(IntPredicate isRetained) {
+            return delegate.retainShards(isRetained);
         }
 
         @Override

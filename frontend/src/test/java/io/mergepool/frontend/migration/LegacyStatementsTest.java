@@ -13,6 +13,7 @@ import io.mergepool.store.StoredMessages;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +49,10 @@ class LegacyStatementsTest {
         bucket.put(key, ByteBuffer.wrap(HexFormat.of().parseHex(hexBody))).join();
     }
 
+    private OptionalLong findRowCount(long tenantId) {
+        return statements.findRowCount("shop", tenantId, REQUEST_ID, _ -> OptionalLong.empty());
+    }
+
     private void putAllKindsOfObjects() {
         putObject(RECORD_KEY, COMPLETED_RECORD);
         putObject(PRODUCER_KEY, PRODUCER_RECORD);
@@ -62,8 +67,8 @@ class LegacyStatementsTest {
     void returnsResultsOnlyToTheirTenant() {
         putAllKindsOfObjects();
 
-        assertThat(statements.findRowCount("shop", TENANT_ID, REQUEST_ID)).hasValue(9);
-        assertThat(statements.findRowCount("shop", TENANT_ID + 1, REQUEST_ID)).isEmpty();
+        assertThat(findRowCount(TENANT_ID)).hasValue(9);
+        assertThat(findRowCount(TENANT_ID + 1)).isEmpty();
         assertThat(statements.findLastBatchNumber("shop", TENANT_ID, "p", "T")).hasValue(3);
         assertThat(statements.findLastBatchNumber("shop", TENANT_ID, "p", "")).hasValue(3);
         assertThat(statements.findLastBatchNumber("shop", TENANT_ID, "p", "u")).isEmpty();
@@ -74,7 +79,7 @@ class LegacyStatementsTest {
     @Test
     void takesAbortedOrExpiredStatementForNewOne() {
         putObject(RECORD_KEY, ABORTED_RECORD);
-        assertThat(statements.findRowCount("shop", TENANT_ID, REQUEST_ID)).isEmpty();
+        assertThat(findRowCount(TENANT_ID)).isEmpty();
 
         StatementRecord expired = StatementRecord.newBuilder()
                 .setExpiryMillis(1)
@@ -82,7 +87,7 @@ class LegacyStatementsTest {
                 .build();
         bucket.put(RECORD_KEY, ByteBuffer.wrap(StoredMessages.encodeVersion4Message(expired)))
                 .join();
-        assertThat(statements.findRowCount("shop", TENANT_ID, REQUEST_ID)).isEmpty();
+        assertThat(findRowCount(TENANT_ID)).isEmpty();
     }
 
     @ParameterizedTest
@@ -90,7 +95,7 @@ class LegacyStatementsTest {
     void refusesStatementThatWasNotCompleted(String record) {
         putObject(RECORD_KEY, record);
 
-        assertThatThrownBy(() -> statements.findRowCount("shop", TENANT_ID, REQUEST_ID))
+        assertThatThrownBy(() -> findRowCount(TENANT_ID))
                 .matches(error -> MergepoolException.hasCode(error, ErrorCode.INVALID_ARGUMENT))
                 .hasMessageContainingAll("batch_number=3", "table t");
     }

@@ -34,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Divides its rows among the shards and stages them for a {@link BulkCommit}, in bounded memory. */
@@ -152,16 +153,29 @@ final class BulkChangeSet implements ChangeSet {
         }
     }
 
-    @Override
-    public CompletableFuture<CommitOutcome> commitChanges(@Nullable RequestId requestId, CommitRequest header) {
+    private void stageAllBuffers() {
         while (!buffers.isEmpty()) {
             stageLargestBuffer();
         }
+    }
+
+    @Override
+    public long retainShards(IntPredicate isRetained) {
+        stageAllBuffers();
+        return commit.retainShards(shard -> isRetained.test(shard.getShardIndex()));
+    }
+
+    @Override
+    public CompletableFuture<CommitOutcome> commitChanges(@Nullable RequestId requestId, CommitRequest header) {
+        stageAllBuffers();
         while (!uploads.isEmpty()) {
             awaitOldestUpload();
         }
         stopwatch.reset().start();
         List<TableRows> emptyWrites = List.copyOf(emptyWritesByTableId.values());
+        if (!commit.hasRows()) {
+            return session.warehouse().commitRecord(emptyWrites, requestId, header);
+        }
         Executor executor = Context.current().fixedContextExecutor(Thread::startVirtualThread);
         return commit.commitRows(
                 header,

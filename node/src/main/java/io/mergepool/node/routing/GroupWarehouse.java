@@ -3,24 +3,32 @@ package io.mergepool.node.routing;
 import com.google.common.annotations.VisibleForTesting;
 import io.mergepool.format.Column;
 import io.mergepool.node.catalog.Catalog;
+import io.mergepool.node.catalog.CatalogSnapshot;
 import io.mergepool.node.catalog.GroupTenantAccess;
 import io.mergepool.node.catalog.Tables;
 import io.mergepool.node.catalog.TenantCredential;
 import io.mergepool.node.catalog.Tenants;
+import io.mergepool.node.migration.LegacyCompletionCheck;
+import io.mergepool.node.migration.ShardLedgers;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.CatalogEdit;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.IndexQuery;
 import io.mergepool.protocol.RequestId;
+import io.mergepool.protocol.RequestIdentity;
 import io.mergepool.protocol.ShardOperation;
 import io.mergepool.protocol.ShardResult;
+import io.mergepool.protocol.StatementRecord;
 import io.mergepool.query.ChangeSet;
+import io.mergepool.query.LedgerOutcomes;
 import io.mergepool.query.Session;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.TableRows;
 import io.mergepool.query.TenantAccess;
 import io.mergepool.query.Warehouse;
+import io.mergepool.shard.ShardHost;
+import io.mergepool.shard.ledger.CommitRecords;
 import io.mergepool.shard.ledger.LedgerStates;
 import java.util.List;
 import java.util.Optional;
@@ -39,18 +47,27 @@ public final class GroupWarehouse implements Warehouse {
     private final Tables tables;
     private final ShardRouter router;
     private final BatchRouter batchRouter;
+    private final ShardHost host;
+    private final ShardLedgers ledgers;
 
     private final TenantCredential caller;
     private volatile Consumer<CommitRequest> commitListener = _ -> {};
 
     /** Creates a warehouse without a caller, which only authenticates. */
     public GroupWarehouse(
-            Catalog catalog, Tenants tenants, Tables tables, ShardRouter router, BatchRouter batchRouter) {
+            Catalog catalog,
+            Tenants tenants,
+            Tables tables,
+            ShardRouter router,
+            BatchRouter batchRouter,
+            ShardHost host) {
         this.catalog = catalog;
         this.tenants = tenants;
         this.tables = tables;
         this.router = router;
         this.batchRouter = batchRouter;
+        this.host = host;
+        this.ledgers = new ShardLedgers(router);
 
         this.caller = TenantCredential.NONE;
     }
@@ -61,6 +78,8 @@ public final class GroupWarehouse implements Warehouse {
         this.tables = shared.tables;
         this.router = shared.router;
         this.batchRouter = shared.batchRouter;
+        this.host = shared.host;
+        this.ledgers = shared.ledgers;
 
         this.caller = caller;
         this.commitListener = shared.commitListener;
@@ -145,6 +164,35 @@ public final class GroupWarehouse implements Warehouse {
                 .findTenant(caller.tenantName())
                 .filter(tenant -> tenant.getLegacyStatementExpiryMillis() > System.currentTimeMillis())
                 .isPresent();
+    }
+
+    @Override
+    public OptionalLong findLegacyRowCount(StatementRecord record, RequestId requestId) {
+        CatalogSnapshot current = checkLookup(tables.readTenant(caller.tenantName()));
+        return new LegacyCompletionCheck(host, ledgers, current, caller.tenantName(), record).findRowCount(requestId);
+    }
+
+    @Override
+    public CompletableFuture<LedgerOutcomes> findLedgerOutcomes(TableDefinition table, RequestId requestId) {
+        // The ledgers expire by running time, so the time of this field does not matter.
+        boolean isUpgradedTenant = catalog.getSnapshot()
+                .findTenant(caller.tenantName())
+                .filter(tenant -> tenant.getLegacyStatementExpiryMillis() != 0)
+                .isPresent();
+        return isUpgradedTenant
+                ? Futures.startOperation(() -> ledgers.findOutcomes(table, requestId))
+                : CompletableFuture.completedFuture(LedgerOutcomes.NONE);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> isRequestLogged(RequestId requestId, RequestIdentity identity) {
+        return batchRouter
+                .queryIndex(
+                        caller.tenantName(),
+                        IndexQuery.newBuilder()
+                                .setRequest(
+                                        CommitRecords.createIdentity(requestId).mergeFrom(identity)))
+                .thenApply(rowCount -> rowCount >= 0);
     }
 
     @Override

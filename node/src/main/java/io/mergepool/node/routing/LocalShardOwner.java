@@ -47,6 +47,11 @@ public final class LocalShardOwner implements ShardOwner {
                         .thenApply(batchNumber -> ShardResult.newBuilder()
                                 .setLastBatchNumber(batchNumber)
                                 .build());
+            case LEDGER_REQUEST ->
+                host.findLedgerOutcome(shard, operation.getLedgerRequest())
+                        .thenApply(outcome -> ShardResult.newBuilder()
+                                .setLedgerOutcome(outcome)
+                                .build());
             case COMPACTION -> requestCompaction(shard, operation.getCompaction());
             case OPERATION_NOT_SET ->
                 throw new MergepoolException(ErrorCode.INVALID_ARGUMENT, "Unknown shard operation");

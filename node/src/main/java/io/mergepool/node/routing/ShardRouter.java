@@ -64,17 +64,21 @@ public final class ShardRouter {
      */
     public CompletableFuture<NavigableMap<Integer, ShardResult>> executeOperations(
             TableDefinition table, List<ShardOperation> operations) {
+        return tryExecuteOperations(table, operations).thenApply(results -> {
+            results.values().forEach(ShardErrors::checkResult);
+            return results;
+        });
+    }
+
+    /** Like {@link #executeOperations}, but the result of a shard has the error that no retry can end. */
+    public CompletableFuture<NavigableMap<Integer, ShardResult>> tryExecuteOperations(
+            TableDefinition table, List<ShardOperation> operations) {
         ShardOperations template =
                 ShardOperations.newBuilder().setTableId(table.tableId()).build();
-        return operationWindows
-                .runRequest(
-                        table.tenantName(),
-                        operations.size(),
-                        () -> sendOperations(table, template, operations, new Retry(table)))
-                .thenApply(results -> {
-                    results.values().forEach(ShardErrors::checkResult);
-                    return results;
-                });
+        return operationWindows.runRequest(
+                table.tenantName(),
+                operations.size(),
+                () -> sendOperations(table, template, operations, new Retry(table)));
     }
 
     private static NavigableMap<Integer, ShardResult> combineResults(List<NavigableMap<Integer, ShardResult>> parts) {

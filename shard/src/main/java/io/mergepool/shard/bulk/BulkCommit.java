@@ -33,7 +33,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The coordinator's side of one bulk commit: it stages rows, logs the begin record, and waits until every shard has them sorted.
@@ -62,6 +64,9 @@ public final class BulkCommit implements AutoCloseable {
     private final Runnable closeHandler;
     private final Map<ShardId, List<FileMetadata>> filesByShard = new LinkedHashMap<>();
     private final List<CompletableFuture<Void>> uploads = new ArrayList<>();
+    /** Of the shards that {@link #retainShards} has removed. */
+    private final List<FileMetadata> removedFiles = new ArrayList<>();
+
     private volatile boolean isClosed;
 
     BulkCommit(
@@ -96,6 +101,22 @@ public final class BulkCommit implements AutoCloseable {
         files.add(file.metadata().toBuilder().setIsStaged(true).build());
         uploads.add(caller.callAsync(() -> context.store.putWhileNeeded(name, file.getBody(), () -> !isClosed)));
         return uploads.getLast();
+    }
+
+    /** Leaves the rows of all other shards out of the commit, and returns the number of the remaining rows. */
+    public long retainShards(Predicate<ShardId> isRetained) {
+        for (ShardId shard : List.copyOf(filesByShard.keySet())) {
+            if (!isRetained.test(shard)) {
+                removedFiles.addAll(requireNonNull(filesByShard.remove(shard)));
+            }
+        }
+        return filesByShard.values().stream()
+                .mapToLong(files -> files.getLast().getMaxSequence())
+                .sum();
+    }
+
+    public boolean hasRows() {
+        return !filesByShard.isEmpty();
     }
 
     /**
@@ -265,8 +286,7 @@ public final class BulkCommit implements AutoCloseable {
     public void close() {
         isClosed = true;
         closeHandler.run();
-        List<String> names = filesByShard.values().stream()
-                .flatMap(List::stream)
+        List<String> names = Stream.concat(filesByShard.values().stream().flatMap(List::stream), removedFiles.stream())
                 .map(FileMetadata::getName)
                 .toList();
         context.handleResult(HostContext.combineFutures(uploads).exceptionally(_ -> null), _ -> {

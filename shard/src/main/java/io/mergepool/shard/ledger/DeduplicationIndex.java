@@ -134,9 +134,27 @@ public final class DeduplicationIndex {
     /** Completes on the loop, with -1 if there is no such value. Fails like {@link RepeatCheck#readIndex}. */
     public CompletableFuture<Long> findValue(IndexQuery query) {
         return loadCheckpoint().thenCompose(_ -> {
+            if (query.hasRequest()) {
+                return findRowCount(new RepeatCheck(
+                        this,
+                        CommitRecord.newBuilder()
+                                .setTenantName(query.getTenantName())
+                                .setTenantId(query.getTenantId())
+                                .setRequest(query.getRequest())
+                                .build()));
+            }
             RequestLedger ledger = getLedger(IndexEntries.hashTenant(query.getTenantName(), query.getTenantId()));
             return ledger.findLastBatchNumber(IndexEntries.hashProducer(query.getLastBatchNumber()));
         });
+    }
+
+    private CompletableFuture<Long> findRowCount(RepeatCheck check) {
+        CompletableFuture<Void> read = check.readIndex();
+        if (read != null) {
+            return store.continueOnLoop(read).thenCompose(_ -> findRowCount(check));
+        }
+        RequestOutcome outcome = check.findCommittedOutcome();
+        return CompletableFuture.completedFuture(outcome == null ? LedgerRuns.ABSENT : outcome.changedRowCount());
     }
 
     /** Only a checkpoint removes expired requests and stores the ledgers' clocks, so an idle index needs some too. */

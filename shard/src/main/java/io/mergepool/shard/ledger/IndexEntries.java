@@ -9,6 +9,7 @@ import io.mergepool.protocol.CommitRecord;
 import io.mergepool.protocol.IndexQuery;
 import io.mergepool.protocol.ProducerState;
 import io.mergepool.protocol.RequestIdentity;
+import io.mergepool.protocol.TypedContent;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
@@ -59,6 +60,14 @@ final class IndexEntries {
         ProducerState entry = createOutcomeKey(request)
                 .setChangedRowCount(outcome.getRowCount())
                 .build();
+        if (request.hasTypedContent()) {
+            return List.of(
+                    entry,
+                    createTypeKey(request).build(),
+                    createTypedOutcomeKey(request)
+                            .setChangedRowCount(outcome.getRowCount())
+                            .build());
+        }
         // A statement's other entries only raise the producer's number for its table.
         return request.hasTableId()
                 ? List.of(entry)
@@ -74,6 +83,23 @@ final class IndexEntries {
     static ProducerState.Builder createOutcomeKey(RequestIdentity request) {
         return createKey(
                 request, request.hasTableId() ? request.getTableId() : ALL_STATEMENTS, request.getFingerprint());
+    }
+
+    /** Returns the entry that all ingests share whose fingerprints and current types are those of {@code request}. */
+    static ProducerState.Builder createTypeKey(RequestIdentity request) {
+        return createKey(
+                request,
+                request.getTableId(),
+                hashWords(request.getFingerprint(), request.getTypedContent().getTypeHash()));
+    }
+
+    /** Like {@link #createOutcomeKey}, for the rows of {@code request} in their current types. */
+    static ProducerState.Builder createTypedOutcomeKey(RequestIdentity request) {
+        TypedContent content = request.getTypedContent();
+        return createKey(
+                request,
+                request.getTableId(),
+                hashWords(request.getFingerprint(), content.getTypeHash(), content.getRowHash()));
     }
 
     static ProducerState.Builder createFailureCountKey(CommitRecord record) {

@@ -14,6 +14,8 @@ public final class RepeatCheck {
     private final long tenantHash;
     private final CommitRecord record;
     private final RequestLookup outcomeLookup;
+    /** Of the type key and the typed outcome. Empty without a TypedContent. */
+    private final List<RequestLookup> typedLookups;
     /** Of the failure count and the failed attempt number. Empty without a client's request id. */
     private final List<RequestLookup> failureLookups;
 
@@ -27,6 +29,13 @@ public final class RepeatCheck {
                                 IndexEntries.createFailureCountKey(record).build()),
                         new RequestLookup(
                                 IndexEntries.createFailedAttemptKey(record).build()));
+        this.typedLookups = record.getRequest().hasTypedContent()
+                ? List.of(
+                        new RequestLookup(
+                                IndexEntries.createTypeKey(record.getRequest()).build()),
+                        new RequestLookup(IndexEntries.createTypedOutcomeKey(record.getRequest())
+                                .build()))
+                : List.of();
         this.tenantHash = IndexEntries.hashTenant(record.getTenantName(), record.getTenantId());
         this.outcomeLookup = new RequestLookup(
                 IndexEntries.createOutcomeKey(record.getRequest()).build());
@@ -41,6 +50,9 @@ public final class RepeatCheck {
             return index.loadCheckpoint();
         }
         CompletableFuture<Void> read = index.getLedger(tenantHash).readRuns(outcomeLookup);
+        for (int lookupIndex = 0; read == null && lookupIndex < typedLookups.size(); lookupIndex++) {
+            read = index.getLedger(tenantHash).readRuns(typedLookups.get(lookupIndex));
+        }
         for (int lookupIndex = 0; read == null && lookupIndex < failureLookups.size(); lookupIndex++) {
             read = getFailureLedger().readRuns(failureLookups.get(lookupIndex));
         }
@@ -49,7 +61,7 @@ public final class RepeatCheck {
 
     /** Returns null if the record is to be logged. Otherwise the result answers it, once all logged records are durable. */
     public @Nullable CommitOutcome findOutcome() {
-        RequestOutcome outcome = index.getLedger(tenantHash).findOutcome(outcomeLookup);
+        RequestOutcome outcome = findCommittedOutcome();
         if (outcome != null) {
             return CommitOutcome.newBuilder()
                     .setRowCount(outcome.changedRowCount())
@@ -61,6 +73,14 @@ public final class RepeatCheck {
                         && SafetyRule.LEADER_REPORTS_FAILED_ATTEMPTS.isEnforced()
                 ? CommitOutcome.newBuilder().setFailedAttempts(failures).build()
                 : null;
+    }
+
+    /** The fingerprint in a former type decides only if no such ingest was committed in the current types. */
+    @Nullable
+    RequestOutcome findCommittedOutcome() {
+        RequestLedger ledger = index.getLedger(tenantHash);
+        boolean hasTypedEntry = !typedLookups.isEmpty() && ledger.findOutcome(typedLookups.getFirst()) != null;
+        return ledger.findOutcome(hasTypedEntry ? typedLookups.getLast() : outcomeLookup);
     }
 
     /** Returns the record to log, in the task in which {@link #findOutcome} has returned null. */

@@ -4,6 +4,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.LedgerEntries;
+import io.mergepool.protocol.LedgerOutcome;
 import io.mergepool.protocol.LedgerRun;
 import io.mergepool.protocol.LedgerState;
 import io.mergepool.protocol.ProducerState;
@@ -109,14 +110,50 @@ public final class RequestLedger {
         if (isAboveHighestNumber(lookup)) {
             return null;
         }
+        RequestOutcome outcome = findFingerprintedOutcome(lookup);
+        return outcome != null ? outcome : findVersion1Outcome(lookup.getRequest());
+    }
+
+    private @Nullable RequestOutcome findFingerprintedOutcome(RequestLookup lookup) {
         RequestOutcome outcome = findInlineOutcome(lookup.getRequest());
+        return outcome == null
+                        && lookup.requestSearch.value != LedgerRuns.ABSENT
+                        && SafetyRule.LEDGER_SEARCHES_REQUEST_RUNS.isEnforced()
+                ? RequestOutcome.fromLedgerValue(lookup.requestSearch.value)
+                : outcome;
+    }
+
+    /** Reads what the ledger of a shard has of a request. Fails like {@link #readRuns} and {@link #findOutcome}. */
+    public CompletableFuture<LedgerOutcome> readOutcome(RequestLookup lookup) {
+        LedgerOutcome.Builder result = LedgerOutcome.newBuilder();
+        if (isEmpty()) {
+            return CompletableFuture.completedFuture(result.setIsLedgerEmpty(true)
+                    .setLastBatchNumber(LedgerRuns.ABSENT)
+                    .build());
+        }
+        CompletableFuture<Void> read = readRuns(lookup);
+        if (read != null) {
+            return store.continueOnLoop(read).thenCompose(_ -> readOutcome(lookup));
+        }
+        RequestOutcome outcome = findOutcome(lookup);
         if (outcome != null) {
-            return outcome;
+            result.setState(
+                            outcome.skippedRowCount() > 0 || isUnfinished(lookup.getRequest())
+                                    ? LedgerOutcome.State.PARTLY_APPLIED
+                                    : LedgerOutcome.State.APPLIED)
+                    .setChangedRowCount(outcome.changedRowCount())
+                    .setIsFormatVersion1(findFingerprintedOutcome(lookup) == null);
         }
-        if (lookup.requestSearch.value != LedgerRuns.ABSENT && SafetyRule.LEDGER_SEARCHES_REQUEST_RUNS.isEnforced()) {
-            return RequestOutcome.fromLedgerValue(lookup.requestSearch.value);
-        }
-        return findVersion1Outcome(lookup.getRequest());
+        return CompletableFuture.completedFuture(result.setLastBatchNumber(getHighestBatchNumber(lookup.producerSearch))
+                .build());
+    }
+
+    private boolean isUnfinished(ProducerState request) {
+        ProducerState unflushed = unflushedRequests.get(request.getRequestHash());
+        return unflushed != null
+                ? !unflushed.getResumeKey().isEmpty()
+                : state.getUnfinishedMutationsList().stream()
+                        .anyMatch(mutation -> mutation.getLastPart().getRequestHash() == request.getRequestHash());
     }
 
     /** Returns whether {@link #findOutcome} can throw. */

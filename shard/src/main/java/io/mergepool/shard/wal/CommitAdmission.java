@@ -16,11 +16,9 @@ import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.LogFetch;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
-import io.mergepool.protocol.ProducerState;
 import io.mergepool.protocol.ReadSet;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
-import io.mergepool.shard.ledger.CommitRecords;
 import io.mergepool.shard.ledger.DeduplicationIndex;
 import java.time.Duration;
 import java.util.Comparator;
@@ -393,18 +391,9 @@ final class CommitAdmission {
     }
 
     private void addEntries(PendingCommit commit, List<PendingCommit.Batch> batches, CreditPolicy.Claim claim) {
-        ProducerState legacyRequest = CommitRecords.toProducerState(commit.record.getRequest());
-        // Earlier formats kept the outcome of an INSERT that reads a table in a statement record, which the sender has
-        // checked.
-        // Its id in a shard's ledger may have expired long ago, because format version 2 stored no time.
-        boolean mayBeLegacyRepeat = commit.record.hasRequest() && !commit.readSet.getMayInsertKeys();
         for (PendingCommit.Batch batch : batches) {
             StreamShard shard = requireNonNull(batch.shard);
             LogEntry.Builder builder = LogEntry.newBuilder();
-            if (mayBeLegacyRepeat && !shard.hasNoLegacyRequests) {
-                builder.setLegacyRequest(legacyRequest);
-            }
-
             if (batch.rows.hasBulk()) {
                 builder.setKind(LogEntry.Kind.BULK).setBulk(batch.rows.getBulk());
             } else {

@@ -114,17 +114,17 @@ final class DemandResponder {
                 new HashSet<>(Lists.transform(reservations, reservation -> reservation.demand));
         DemandAnswer.Builder answer = DemandAnswer.newBuilder().setDemandId(demand.getDemandId());
         List<Reservation> requested = new ArrayList<>();
-        boolean hasAllRequests = true;
+        boolean hasAllRows = true;
         for (ShardDemand shardDemand : demand.getShardsList()) {
             ShardLog shard = findShard.apply(shardDemand.getShard());
             if (shard != null && shard.hasAttachment(shardDemand.getAttachment())) {
                 ShardHeadroom headroom = shard.findHeadroom().orElse(null);
-                if (headroom == null || !headroom.canAnswerDemand(demand.getProducer())) {
+                if (headroom == null || !headroom.canAnswerDemand()) {
                     return;
                 }
                 if (shard.getNextSlot() < committedEndSlot) {
-                    // The record may repeat one that the shard has yet to receive.
-                    hasAllRequests = false;
+                    // The shard's backlog lacks the rows that it has yet to receive.
+                    hasAllRows = false;
                     fetchRequester.accept(shard);
                 }
                 answer.addGrants(shardDemand);
@@ -133,12 +133,12 @@ final class DemandResponder {
                 }
             }
         }
-        if (answer.getGrantsCount() == 0 || !hasAllRequests) {
+        if (answer.getGrantsCount() == 0 || !hasAllRows) {
             return;
         }
         Map<ShardHeadroom, LogVolume> volumes = new LinkedHashMap<>();
         requested.forEach(reservation -> volumes.put(reservation.headroom, reservation.demand.getVolume()));
-        ShardHeadroom.reserveRows(volumes, demand.getProducer())
+        ShardHeadroom.reserveRows(volumes)
                 .ifPresentOrElse(
                         error -> answer.clearGrants().setRefusal(CommitMessages.createRefusal(error)),
                         () -> reservations.addAll(requested));

@@ -13,7 +13,6 @@ import io.mergepool.protocol.ShardDemand;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StatementSnapshot;
 import io.mergepool.protocol.TableWrite;
-import io.mergepool.shard.ledger.CommitRecords;
 import io.mergepool.shard.ledger.DeduplicationIndex;
 import io.mergepool.shard.ledger.RepeatCheck;
 import java.util.ArrayList;
@@ -135,9 +134,7 @@ final class PendingCommit {
 
     /** Lists the shards with credit too, because an owner judges all of its part of the record as one write. */
     HeadroomDemand createDemand(String ownerId) {
-        HeadroomDemand.Builder demand = HeadroomDemand.newBuilder()
-                .setDemandId(demandId)
-                .setProducer(CommitRecords.toProducerState(record.getRequest()));
+        HeadroomDemand.Builder demand = HeadroomDemand.newBuilder().setDemandId(demandId);
         for (Batch batch : batches) {
             if (batch.shard != null && batch.shard.ownerId.equals(ownerId) && !batch.hasGrant()) {
                 demand.addShardsBuilder()

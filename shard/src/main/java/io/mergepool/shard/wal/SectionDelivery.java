@@ -95,7 +95,6 @@ final class SectionDelivery {
         shard.lastFetchNanos = term.loop.getNanoTime();
         lastFetchNanos = shard.lastFetchNanos;
         shard.lastFetchAttachment = shard.attachment;
-        shard.hasNoLegacyRequests |= position.getHasEmptyLedger();
         shard.neededSlot = Math.max(shard.neededSlot, position.getNeededSlot());
         shard.sections.discardSections(position.getNextSlot());
         if (position.hasVolumeLimit()) {

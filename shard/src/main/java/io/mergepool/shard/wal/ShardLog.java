@@ -374,8 +374,6 @@ public final class ShardLog {
                                 ? Math.min(nextSlot, subscriber.findOldestUnflushedSlot())
                                 : nextSlot);
         if (includesCredit) {
-            position.setHasEmptyLedger(
-                    findHeadroom().filter(ShardHeadroom::hasEmptyLedger).isPresent());
             findHeadroom()
                     .map(ShardHeadroom::computeCredit)
                     .ifPresent(credit -> position.setRoom(credit)

@@ -57,9 +57,6 @@ final class StreamShard {
 
     String ownerAddress = "";
 
-    /** Whether an owner has reported an empty ledger in this term. No request of an earlier format version can enter it later. */
-    boolean hasNoLegacyRequests;
-
     long lastCreditNanos;
     long lastFetchNanos;
     long lastFetchAttachment;

@@ -19,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Drops the blind writes that the shard has applied under a format version before 4, whose leaders kept no deduplication index,
- * and records replayed requests in the shard's ledger. Event loop only.
+ * Replays the log entries of format versions up to 4 as their writers meant them: it drops those whose request is in the shard's
+ * ledger, and records the requests of the others. No later entry names a request, so none is dropped. Event loop only.
  */
 final class DuplicateFilter {
     private static final Logger LOGGER = LoggerFactory.getLogger(DuplicateFilter.class);

@@ -5,7 +5,6 @@ import io.mergepool.shard.compaction.TombstoneRetention;
 import io.mergepool.shard.ownership.OwnedShard;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Lets the ledger and the tombstones of a shard without writes expire, by flushing an empty batch. That flush also moves the start of the next
@@ -34,11 +33,13 @@ public final class LedgerCheckpointSchedule {
         }
     }
 
-    /** Returns the checkpoint that is due, starting it if necessary, or null if there is none. It fails if it is refused. */
-    @Nullable
-    CompletableFuture<Void> requestDueCheckpoint() {
-        if (!isCheckpointDue()) {
-            return null;
+    /**
+     * Completes once the ledger has no entry of format version 1 whose expiry may be overdue, because those match any content. Fails
+     * if the checkpoint is refused.
+     */
+    public CompletableFuture<Void> expireVersion1Entries() {
+        if (!shard.getLedger().canRefuse() || !isCheckpointDue()) {
+            return CompletableFuture.completedFuture(null);
         }
         if (checkpoint.isDone()) {
             startCheckpoint();

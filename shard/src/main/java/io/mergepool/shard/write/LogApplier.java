@@ -152,11 +152,6 @@ public final class LogApplier implements ShardLog.Subscriber {
         return shard.isServing() ? Optional.of(shard.getWriter().getHeadroom()) : Optional.empty();
     }
 
-    /** Returns whether the ledger may lack a request that was received. */
-    boolean hasUncheckedBatches() {
-        return !uncheckedDeliveries.isEmpty();
-    }
-
     boolean isBehind() {
         collectCommits();
         Delivery oldest = uncollectedDeliveries.isEmpty() ? uncheckedDeliveries.peek() : uncollectedDeliveries.peek();
