@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.Optional;
 import org.jline.reader.EndOfFileException;
 import org.jline.reader.LineReader;
 import org.jline.reader.LineReaderBuilder;
@@ -82,15 +81,12 @@ final class SqlShell {
             return true;
         }
         try {
-            for (char character : (input + '\n').toCharArray()) {
-                Optional<Statement> statement = splitter.addCharacter(character);
-                if (statement.isPresent()) {
-                    long startNanos = System.nanoTime();
-                    long rowCount = runner.runStatement(statement.get(), format);
-                    errors.printf(
-                            "(%d %s, %.3f s)%n",
-                            rowCount, rowCount == 1 ? "row" : "rows", (System.nanoTime() - startNanos) / 1e9);
-                }
+            for (Statement statement : splitter.addText(input + '\n')) {
+                long startNanos = System.nanoTime();
+                long rowCount = runner.runStatement(statement, format);
+                errors.printf(
+                        "(%d %s, %.3f s)%n",
+                        rowCount, rowCount == 1 ? "row" : "rows", (System.nanoTime() - startNanos) / 1e9);
             }
         } catch (MergepoolException error) {
             splitter.takeRemainder();

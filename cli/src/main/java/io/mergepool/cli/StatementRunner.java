@@ -13,17 +13,20 @@ import org.apache.arrow.vector.types.pojo.Field;
 
 /** Runs SQL statements under consecutive batch numbers and streams their results to the output. */
 record StatementRunner(MergepoolClient client, PrintWriter output, String producerId, AtomicLong nextBatchNumber) {
+    private static final int READ_BUFFER_LENGTH = 8192;
+
     /** Runs the statements in {@code script} in order and stops at the first error. */
     void runScript(Reader script, OutputFormat format) throws IOException {
         StatementSplitter splitter = new StatementSplitter();
-        for (boolean isAtEnd = false; !isAtEnd; ) {
-            int character = script.read();
-            isAtEnd = character < 0;
-            Optional<Statement> statement =
-                    isAtEnd ? splitter.takeRemainder() : splitter.addCharacter((char) character);
-            if (statement.isPresent()) {
-                runStatement(statement.get(), format);
+        char[] buffer = new char[READ_BUFFER_LENGTH];
+        for (int length = script.read(buffer); length >= 0; length = script.read(buffer)) {
+            for (Statement statement : splitter.addText(new String(buffer, 0, length))) {
+                runStatement(statement, format);
             }
+        }
+        Optional<Statement> remainder = splitter.takeRemainder();
+        if (remainder.isPresent()) {
+            runStatement(remainder.get(), format);
         }
     }
 

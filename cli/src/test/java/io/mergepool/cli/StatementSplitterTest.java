@@ -1,7 +1,9 @@
 package io.mergepool.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import io.mergepool.cli.StatementSplitter.Statement;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,11 +47,45 @@ class StatementSplitterTest {
         }
     }
 
+    @Test
+    void readsEscapeStringsAsTheServerDoes() {
+        String update = "UPDATE t SET name = E'O\\'Brien' -- the customer's request; ticket 7\nWHERE id = 1";
+        String insert = "INSERT INTO t VALUES (e'\\\\', 'a\\', E'\\';', 'b\r\nc')";
+        String query = "SELECT date'\\'";
+
+        assertThat(splitScript(String.join(";\n", update, insert, query, "SELECT 2")))
+                .extracting(Statement::sql)
+                .containsExactly(update, insert, query, "SELECT 2");
+    }
+
+    @Test
+    void keepsInvalidTokenInItsStatement() {
+        assertThat(splitScript("SELECT E'\\x41; DELETE FROM t; \\;', 0x10; SELECT 1e;SELECT 2"))
+                .extracting(Statement::sql)
+                .containsExactly("SELECT E'\\x41; DELETE FROM t; \\;', 0x10", "SELECT 1e", "SELECT 2");
+    }
+
+    @Test
+    void refusesUnclosedQuoteBeforeItBuffersAllInput() {
+        StatementSplitter splitter = new StatementSplitter();
+        splitter.addText("SELECT 1;\nSELECT '" + "a;".repeat(10 << 20));
+
+        assertThatThrownBy(() -> splitter.addText("a;")).hasMessageContaining("unclosed quote");
+    }
+
+    /** Checks that the result does not depend on how the input is divided. */
     private static List<Statement> splitScript(String script) {
+        List<Statement> statements = splitScript(script, script.length());
+        for (int partLength = 1; partLength < script.length(); partLength++) {
+            assertThat(splitScript(script, partLength)).isEqualTo(statements);
+        }
+        return statements;
+    }
+
+    private static List<Statement> splitScript(String script, int partLength) {
         StatementSplitter splitter = new StatementSplitter();
         List<Statement> statements = new ArrayList<>();
-        script.chars()
-                .forEach(character -> splitter.addCharacter((char) character).ifPresent(statements::add));
+        Splitter.fixedLength(partLength).split(script).forEach(part -> statements.addAll(splitter.addText(part)));
         splitter.takeRemainder().ifPresent(statements::add);
         return statements;
     }

@@ -8,20 +8,49 @@ import io.mergepool.common.ErrorReason;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.query.value.SqlErrors;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Splits SQL into tokens, skipping white space and comments. */
 public final class SqlTokenizer {
     private static final List<String> LONG_SYMBOLS = List.of("<=", ">=", "<>", "!=", "||", "::");
 
+    private record Defect(int position, String expected, String found) {}
+
     private final String sql;
     private int index;
+
+    /** The first defect of the last token. */
+    private @Nullable Defect defect;
 
     public SqlTokenizer(String sql) {
         this.sql = sql;
     }
 
+    /** Throws a syntax error for an invalid token. */
     public Token readToken() {
+        Token token = readAnyToken();
+        if (defect != null) {
+            throw createSyntaxError(defect.position(), defect.expected(), defect.found());
+        }
+        return token;
+    }
+
+    /** Like {@link #readToken}, but returns an invalid token, after which the next call continues. */
+    public Token readAnyToken() {
+        defect = null;
         skipSpaceAndComments();
+        int start = defect == null ? index : defect.position();
+        Token token = scanToken();
+        return defect == null ? token : new Token(Token.Kind.INVALID, "", "", start, index);
+    }
+
+    private void recordDefect(int position, String expected, String found) {
+        if (defect == null) {
+            defect = new Defect(position, expected, found);
+        }
+    }
+
+    private Token scanToken() {
         int start = index;
         if (index == sql.length()) {
             return new Token(Token.Kind.END, "", "", start, start);
@@ -73,7 +102,7 @@ public final class SqlTokenizer {
         skipWordCharacters();
         // Otherwise 0x10 and 1_000 would be read as a number and an alias.
         if (index > end) {
-            throw createSyntaxError(start, "a decimal number", SqlErrors.quoteValue(sql.substring(start, index)));
+            recordDefect(start, "a decimal number", SqlErrors.quoteValue(sql.substring(start, index)));
         }
         return new Token(Token.Kind.NUMBER, sql.substring(start, end), "", start, end);
     }
@@ -84,7 +113,7 @@ public final class SqlTokenizer {
         while (true) {
             int quoteIndex = sql.indexOf(quote, index);
             if (quoteIndex < 0) {
-                throw createSyntaxError(start, "a closing " + quote, "the end of the statement");
+                return readUnclosedToken(start, quote);
             }
             text.append(sql, index, quoteIndex);
             index = quoteIndex + 1;
@@ -105,11 +134,12 @@ public final class SqlTokenizer {
         while (index < sql.length()) {
             char character = sql.charAt(index++);
             if (character == '\\') {
-                if (!isAnyAt(index, "bfnrt\\'\"")) {
-                    throw createSyntaxError(index, "b, f, n, r, t, \\ or a quote", "another escape sequence");
+                if (isAnyAt(index, "bfnrt\\'\"")) {
+                    text.append(sql.substring(index - 1, index + 1).translateEscapes());
+                    index++;
+                } else {
+                    recordDefect(index, "b, f, n, r, t, \\ or a quote", "another escape sequence");
                 }
-                text.append(sql.substring(index - 1, index + 1).translateEscapes());
-                index++;
             } else if (character == '\'' && !isAnyAt(index, "'")) {
                 return new Token(Token.Kind.STRING, text.toString(), "", start, index);
             } else {
@@ -117,7 +147,13 @@ public final class SqlTokenizer {
                 index += character == '\'' ? 1 : 0;
             }
         }
-        throw createSyntaxError(start, "a closing '", "the end of the statement");
+        return readUnclosedToken(start, '\'');
+    }
+
+    private Token readUnclosedToken(int start, char quote) {
+        recordDefect(start, "a closing " + quote, "the end of the statement");
+        index = sql.length();
+        return new Token(Token.Kind.INVALID, "", "", start, index);
     }
 
     private void skipSpaceAndComments() {
@@ -141,7 +177,8 @@ public final class SqlTokenizer {
         int depth = 0;
         do {
             if (index == sql.length()) {
-                throw createSyntaxError(start, "a closing */", "the end of the statement");
+                recordDefect(start, "a closing */", "the end of the statement");
+                return;
             }
             int depthChange = sql.startsWith("/*", index) ? 1 : sql.startsWith("*/", index) ? -1 : 0;
             depth += depthChange;

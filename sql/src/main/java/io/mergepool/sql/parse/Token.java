@@ -17,6 +17,8 @@ public record Token(Kind kind, String text, String keyword, int start, int end) 
         /** $1, $2 and so on. */
         PARAMETER,
         SYMBOL,
+        /** A malformed or unclosed literal, name or comment. Only {@link SqlTokenizer#readAnyToken} returns it. */
+        INVALID,
         END
     }
 
