@@ -3,6 +3,7 @@ package io.mergepool.client;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SchemaMetadataKeys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ public final class BatchWriter implements AutoCloseable {
     private final int maxRowCount;
     private final List<Field> columns;
     private final List<String> keyColumnNames;
+    private final @Nullable String versionColumnName;
     private final VectorSchemaRoot batch;
     private final Producer producer = new Producer();
     private int rowCount;
@@ -51,7 +53,9 @@ public final class BatchWriter implements AutoCloseable {
         this.client = client;
         this.tableName = tableName;
         this.maxRowCount = maxRowCount;
-        this.columns = client.getTableSchema(tableName).getFields();
+        Schema schema = client.getTableSchema(tableName);
+        this.columns = schema.getFields();
+        this.versionColumnName = schema.getCustomMetadata().get(SchemaMetadataKeys.VERSION_COLUMN);
         this.keyColumnNames = client.listKeyColumnNames(tableName);
         List<Field> fields = new ArrayList<>();
         columns.forEach(column -> fields.add(Field.nullable(column.getName(), column.getType())));
@@ -81,6 +85,9 @@ public final class BatchWriter implements AutoCloseable {
             if (values[findColumnIndex(columnName)] == null) {
                 throw createError("The key of deleteRow has no value for column " + columnName);
             }
+        }
+        if (versionColumnName != null && values[findColumnIndex(versionColumnName)] == null) {
+            throw createError("The key of deleteRow has no value for the version column " + versionColumnName);
         }
         appendRow(values, true);
     }

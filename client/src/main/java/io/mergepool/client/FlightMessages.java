@@ -1,8 +1,13 @@
 package io.mergepool.client;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import com.google.protobuf.Any;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.Identifiers;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.StatementHandle;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,6 +21,7 @@ import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementIngest;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementIngest.TableDefinitionOptions;
 import org.apache.arrow.memory.ArrowBuf;
 import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.VectorUnloader;
 import org.apache.arrow.vector.ipc.message.ArrowBuffer;
@@ -23,6 +29,7 @@ import org.apache.arrow.vector.ipc.message.ArrowRecordBatch;
 import org.apache.arrow.vector.ipc.message.IpcOption;
 import org.apache.arrow.vector.ipc.message.MessageMetadataResult;
 import org.apache.arrow.vector.ipc.message.MessageSerializer;
+import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.Schema;
 
 /**
@@ -99,6 +106,26 @@ final class FlightMessages {
     }
 
     /** Copies {@code rows}. */
+    /** A batch message has neither names nor types, so a node reads its buffers by the stream's {@code schema}. */
+    static Flight.FlightData createBatchMessage(Schema schema, VectorSchemaRoot rows) {
+        List<Field> expectedFields = schema.getFields();
+        List<Field> fields = Lists.transform(rows.getFieldVectors(), FieldVector::getField);
+        if (fields.size() != expectedFields.size()
+                || !Streams.zip(fields.stream(), expectedFields.stream(), FlightMessages::isSameColumn)
+                        .allMatch(Boolean::booleanValue)) {
+            throw new MergepoolException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "A batch has the columns %s; expected those of the schema, in the same order: %s"
+                            .formatted(fields, expectedFields));
+        }
+        return createBatchMessage(rows);
+    }
+
+    private static boolean isSameColumn(Field field, Field expectedField) {
+        return Identifiers.isSameName(field.getName(), expectedField.getName())
+                && field.getType().equals(expectedField.getType());
+    }
+
     static Flight.FlightData createBatchMessage(VectorSchemaRoot rows) {
         try (ArrowRecordBatch batch = new VectorUnloader(rows).getRecordBatch()) {
             byte[] body = new byte[Math.toIntExact(batch.computeBodyLength())];

@@ -273,14 +273,16 @@ public final class MergepoolClient implements AutoCloseable {
     /**
      * Ingests any number of rows as one commit, in bounded memory. The request id is as for {@link #ingest}.
      *
-     * @param batches is iterated once for each attempt. A batch is copied before the next one is taken
+     * @param batches is iterated once for each attempt. A batch is copied before the next one is taken. One that lacks the
+     *     column names, order and types of {@code schema} fails the call with INVALID_ARGUMENT
      */
     public void ingestBatches(
             String tableName, Schema schema, Iterable<VectorSchemaRoot> batches, String producerId, long batchNumber) {
         Flight.FlightData schemaMessage = FlightMessages.createIngestCommand(
                 tableName, schema, FlightMessages.createIdOptions(producerId, batchNumber));
         Iterable<Flight.FlightData> messages = Iterables.concat(
-                List.of(schemaMessage), Iterables.transform(batches, FlightMessages::createBatchMessage));
+                List.of(schemaMessage),
+                Iterables.transform(batches, batch -> FlightMessages.createBatchMessage(schema, batch)));
         retries.runRequest(() -> true, connection -> {
             try (BlockingCall<Flight.FlightData, Flight.PutResult> call = BlockingCall.open(
                     connection, FlightServiceGrpc.getDoPutMethod(), createAttemptHeaders(), responseTimeout)) {

@@ -10,6 +10,7 @@ import io.mergepool.protocol.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.apache.arrow.flight.impl.Flight;
 import org.apache.arrow.flight.sql.FlightSqlColumnMetadata;
 import org.apache.arrow.vector.ipc.message.IpcOption;
@@ -37,11 +38,16 @@ public final class ArrowSchemas {
         List<Column> visibleColumns =
                 table.columns().stream().filter(Column::isVisible).toList();
         int droppedColumnCount = table.columns().size() - visibleColumns.size();
-        return new Schema(
-                createSchema(visibleColumns).getFields(),
-                droppedColumnCount == 0
-                        ? Map.of()
-                        : Map.of(SchemaMetadataKeys.DROPPED_COLUMN_COUNT, Integer.toString(droppedColumnCount)));
+        Map<String, String> metadata = new TreeMap<>();
+        if (droppedColumnCount > 0) {
+            metadata.put(SchemaMetadataKeys.DROPPED_COLUMN_COUNT, Integer.toString(droppedColumnCount));
+        }
+        if (table.versioning() != null) {
+            metadata.put(
+                    SchemaMetadataKeys.VERSION_COLUMN,
+                    table.columns().get(table.versioning().getColumnIndex()).name());
+        }
+        return new Schema(createSchema(visibleColumns).getFields(), metadata);
     }
 
     /**

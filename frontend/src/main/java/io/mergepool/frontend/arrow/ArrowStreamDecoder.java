@@ -289,6 +289,10 @@ public final class ArrowStreamDecoder {
     }
 
     private DecodedBatch decodeBatch(RecordBatch batch, ByteBuffer body) {
+        if (batch.nodesLength() != fields.size()) {
+            throw createInvalidArgument("An Arrow message is malformed: a batch has %d columns, but its schema has %d"
+                    .formatted(batch.nodesLength(), fields.size()));
+        }
         checkValueCount(batch.length(), fields.size());
         int rowCount = (int) batch.length();
         ArrowColumnReader reader = new ArrowColumnReader(batch, body, batchMemory);
