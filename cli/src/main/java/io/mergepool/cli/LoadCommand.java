@@ -121,6 +121,7 @@ final class LoadCommand implements Callable<Integer> {
             for (int index = 1; index < files.size(); index++) {
                 stagers.get(index).appendFile(files.get(index), rows, client.getAllocator());
             }
+            FileStager.checkSharedConventions(files, stagers);
             stagers.stream()
                     .flatMap(stager -> stager.listNotes().stream())
                     .distinct()

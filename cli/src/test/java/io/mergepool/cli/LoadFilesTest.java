@@ -3,6 +3,7 @@ package io.mergepool.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.mergepool.client.BatchWriter;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.cluster.LocalCluster;
 import io.mergepool.cluster.Signal;
@@ -12,10 +13,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.arrow.vector.BigIntVector;
+import org.apache.arrow.vector.Float8Vector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -87,6 +90,79 @@ class LoadFilesTest {
 
         writeFile("day=2026-11-25/a.csv", "id\n1\n");
         assertThatThrownBy(() -> loadPaths(directory)).hasMessageContaining("column day");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "export", "export/DAY =2026-11-25", "export/DAY =2026-11-25/part/a.csv"})
+    void refusesFileThatLacksColumnOfDirectoryAboveIt(String argument) throws IOException {
+        writeFile("export/DAY =2026-11-25/part/a.csv", "id\n1\n");
+
+        assertThatThrownBy(() -> loadPaths(directory.resolve(argument))).hasMessageContaining("column day");
+        assertThat(runSql("SELECT id FROM items")).isEqualTo("id\n");
+    }
+
+    @Test
+    void loadsNamedFileThatHasColumnOfItsDirectory() throws IOException {
+        loadPaths(writeFile("run=7/day=2026-11-25/a.csv", "id,day\n1,2026-11-25\n"));
+
+        assertThat(runSql("SELECT id, day FROM items")).isEqualTo("id,day\n1,2026-11-25\n");
+    }
+
+    @Test
+    void refusesDefaultReadingThatAnotherFileContradicts() throws IOException {
+        Path ambiguousDate = writeFile("a.csv", "id,day\n1,01.02.2026\n");
+        Path monthFirst = writeFile("b.csv", "id,day\n2,01.25.2026\n");
+        Path dayFirst = writeFile("c.csv", "id,day\n3,25.01.2026\n");
+        Path ambiguousNumber = writeFile("d.csv", "id\n1.000\n");
+        Path decimalComma = writeFile("e.csv", "id\n\"2.500,0\"\n");
+
+        assertThatThrownBy(() -> loadPaths(ambiguousDate, dayFirst, monthFirst))
+                .hasMessageContainingAll("a.csv: line 2", "b.csv", "--date-order");
+        assertThatThrownBy(() -> loadPaths(decimalComma, ambiguousNumber))
+                .hasMessageContainingAll("d.csv: line 2", "e.csv", "--decimal-mark");
+        assertThat(runSql("SELECT id FROM items")).isEqualTo("id\n");
+
+        loadPaths(ambiguousDate, dayFirst);
+        loadPaths(monthFirst, dayFirst);
+        assertThat(runSql("SELECT day FROM items ORDER BY id")).isEqualTo("day\n2026-02-01\n2026-01-25\n2026-01-25\n");
+    }
+
+    @Test
+    void commitsNoBatchIfLaterOneHasOtherColumns() throws IOException {
+        runSql("CREATE TABLE pairs (a BIGINT PRIMARY KEY, b BIGINT, c BIGINT)");
+        try (MergepoolClient client = cluster.getLocalCluster()
+                        .connect(cluster.getLocalCluster().loadTenantToken(tenantName));
+                BigIntVector a = new BigIntVector("a", client.getAllocator());
+                BigIntVector b = new BigIntVector("b", client.getAllocator());
+                BigIntVector c = new BigIntVector("c", client.getAllocator());
+                Float8Vector floatB = new Float8Vector("b", client.getAllocator())) {
+            a.setSafe(0, 1);
+            List.of(a, b, c, floatB).forEach(vector -> vector.setValueCount(1));
+            VectorSchemaRoot first = VectorSchemaRoot.of(a, b);
+
+            for (VectorSchemaRoot second :
+                    List.of(VectorSchemaRoot.of(b, a), VectorSchemaRoot.of(a, floatB), VectorSchemaRoot.of(a, b, c))) {
+                assertThatThrownBy(() ->
+                                client.ingestBatches("pairs", first.getSchema(), List.of(first, second), "job", 1))
+                        .hasMessageContaining("expected those of the schema");
+            }
+            assertThat(runSql("SELECT a FROM pairs")).isEqualTo("a\n");
+        }
+    }
+
+    @Test
+    void refusesOnlyTheTombstoneThatLacksItsVersion() throws IOException {
+        runSql("CREATE TABLE events (id BIGINT PRIMARY KEY, version BIGINT NOT NULL) WITH (version_column = version)");
+        try (MergepoolClient client = cluster.getLocalCluster()
+                        .connect(cluster.getLocalCluster().loadTenantToken(tenantName));
+                BatchWriter writer = new BatchWriter(client, "events")) {
+            writer.upsertRow(1L, 1L);
+            writer.upsertRow(2L, 1L);
+            assertThatThrownBy(() -> writer.deleteRow(Map.of("id", 1L))).hasMessageContaining("version column version");
+            writer.deleteRow(Map.of("id", 2L, "version", 2L));
+        }
+
+        assertThat(runSql("SELECT id FROM events")).isEqualTo("id\n1\n");
     }
 
     @ParameterizedTest

@@ -1,10 +1,13 @@
 package io.mergepool.cli.load;
 
+import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.Identifiers;
+import java.nio.file.Path;
 import java.text.Normalizer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -66,6 +69,15 @@ final class ColumnMatcher {
                 : columnIndex;
     }
 
+    /** Returns the table column whose value the name of the Hive-style {@code directory} has. */
+    Optional<String> findPartitionColumnName(Path directory) {
+        String name = String.valueOf(directory.getFileName());
+        int columnIndex = name.contains("=") ? findColumn(name.substring(0, name.indexOf('='))) : NO_COLUMN;
+        return columnIndex == NO_COLUMN
+                ? Optional.empty()
+                : Optional.of(columns.get(columnIndex).getName());
+    }
+
     /** Symbols conflict only if both names have some, so that "Price ($)" matches price. */
     private static boolean hasNameConflict(String name, String columnName) {
         String symbols = normalizeName(name, NON_SYMBOL_CHARACTER);
@@ -90,17 +102,35 @@ final class ColumnMatcher {
                         index -> columnIndexes.get(index) || columns.get(index).isNullable());
     }
 
-    /** Like {@link #findColumn}, but refuses an unknown name unless extra columns are ignored. */
+    /** Returns the index after the table's columns, at which a row has the value of an ignored _deleted column. */
+    int getTombstoneIndex() {
+        return columns.size();
+    }
+
+    boolean isTableColumn(int columnIndex) {
+        return columnIndex != NO_COLUMN && columnIndex != getTombstoneIndex();
+    }
+
+    private int getIgnoredColumnIndex(String name) {
+        return Identifiers.isSameName(name.strip(), MergepoolClient.DELETED_COLUMN) ? getTombstoneIndex() : NO_COLUMN;
+    }
+
+    /**
+     * Like {@link #findColumn}, but refuses an unknown name unless extra columns are ignored. An ignored name may then have the
+     * {@linkplain #getTombstoneIndex tombstone index}.
+     */
     int matchColumn(String name) {
         int columnIndex = findColumn(name);
         if (columnIndex != NO_COLUMN) {
             matchedColumns.set(columnIndex);
-        } else if (!ignoresExtraColumns && !PANDAS_INDEX_NAME.matcher(name).matches()) {
+            return columnIndex;
+        }
+        if (!ignoresExtraColumns && !PANDAS_INDEX_NAME.matcher(name).matches()) {
             throw new InvalidInputException(
                     "the table has no column %s, only %s; rename it or pass --ignore-extra-columns"
                             .formatted(InvalidInputException.quoteValue(name), describeColumns()));
         }
-        return columnIndex;
+        return getIgnoredColumnIndex(name);
     }
 
     /** Returns whether {@code name} differs from its column's in leading or trailing punctuation, as _id does from id. */
@@ -113,8 +143,8 @@ final class ColumnMatcher {
         return NAME_STEM.matcher(name.strip()).replaceFirst("x");
     }
 
-    /** Skips or refuses {@code name}, because another name in the file matches its column more closely. */
-    void skipSimilarName(String name, int columnIndex) {
+    /** Skips or refuses {@code name}, because another name in the file matches its column more closely. Returns as {@link #matchColumn} does. */
+    int skipSimilarName(String name, int columnIndex) {
         String columnName = columns.get(columnIndex).getName();
         if (!ignoresExtraColumns) {
             throw new InvalidInputException(
@@ -123,6 +153,7 @@ final class ColumnMatcher {
         }
         noteSink.accept("Skipped %s, because the file also has column %s."
                 .formatted(InvalidInputException.quoteValue(name), columnName));
+        return getIgnoredColumnIndex(name);
     }
 
     private boolean isExactName(String name, int columnIndex) {
@@ -131,11 +162,10 @@ final class ColumnMatcher {
 
     private int matchHeaderName(String name, List<String> names) {
         int columnIndex = name.isBlank() ? NO_COLUMN : matchColumn(name);
-        if (columnIndex != NO_COLUMN
+        if (isTableColumn(columnIndex)
                 && !isExactName(name, columnIndex)
                 && names.stream().anyMatch(otherName -> isExactName(otherName, columnIndex))) {
-            skipSimilarName(name, columnIndex);
-            return NO_COLUMN;
+            return skipSimilarName(name, columnIndex);
         }
         return columnIndex;
     }
@@ -167,7 +197,9 @@ final class ColumnMatcher {
 
     void markColumnOnce(BitSet seenColumns, int columnIndex) {
         if (seenColumns.get(columnIndex)) {
-            throw new InvalidInputException("column " + columns.get(columnIndex).getName() + " appears twice");
+            String name =
+                    isTableColumn(columnIndex) ? columns.get(columnIndex).getName() : MergepoolClient.DELETED_COLUMN;
+            throw new InvalidInputException("column " + name + " appears twice");
         }
         seenColumns.set(columnIndex);
     }

@@ -1,5 +1,10 @@
 package io.mergepool.cli.load;
 
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +20,7 @@ final class Convention<T> {
     private volatile @Nullable T value;
     private String origin;
     private @Nullable T assumedValue;
+    private String assumptionOrigin = "";
     private @Nullable String unresolvedProblem;
 
     Convention(String flag, String choices, @Nullable T configuredValue) {
@@ -59,6 +65,7 @@ final class Convention<T> {
     private synchronized T assumeValue(T assumption, boolean needsEvidence, String text, Supplier<String> position) {
         if (assumedValue == null) {
             assumedValue = assumption;
+            assumptionOrigin = position.get() + ": " + InvalidInputException.quoteValue(text);
         }
         if (needsEvidence && unresolvedProblem == null) {
             unresolvedProblem = "%s: %s is ambiguous; pass %s %s"
@@ -83,5 +90,36 @@ final class Convention<T> {
     /** Returns the error for a file that has ended without settling the rule, or null if there is none. */
     synchronized @Nullable String findUnresolvedProblem() {
         return value == null ? unresolvedProblem : null;
+    }
+
+    /**
+     * Returns the error for a file without evidence whose assumption another file refutes. Files that each have evidence may differ.
+     *
+     * @param conventions the same rule for each of {@code files}, which are completely read
+     */
+    static <T> Optional<String> findContradiction(List<Path> files, List<Convention<T>> conventions) {
+        Map<T, String> originsByValue = new LinkedHashMap<>();
+        for (int index = 0; index < files.size(); index++) {
+            Convention<T> convention = conventions.get(index);
+            T settledValue = convention.value;
+            if (settledValue != null) {
+                originsByValue.putIfAbsent(settledValue, convention.origin + " of " + files.get(index));
+            }
+        }
+        for (int index = 0; index < files.size(); index++) {
+            Convention<T> convention = conventions.get(index);
+            for (Map.Entry<T, String> evidence : originsByValue.entrySet()) {
+                if (convention.isAssumptionUnverified() && !evidence.getKey().equals(convention.assumedValue)) {
+                    return Optional.of("%s: %s is ambiguous beside %s; pass %s %s"
+                            .formatted(
+                                    files.get(index),
+                                    convention.assumptionOrigin,
+                                    evidence.getValue(),
+                                    convention.flag,
+                                    convention.choices));
+                }
+            }
+        }
+        return Optional.empty();
     }
 }

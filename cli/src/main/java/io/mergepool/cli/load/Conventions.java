@@ -1,9 +1,12 @@
 package io.mergepool.cli.load;
 
+import com.google.common.collect.Lists;
 import io.mergepool.cli.load.InputOptions.DateOrder;
 import io.mergepool.cli.load.InputOptions.DecimalMark;
 import io.mergepool.cli.load.InputOptions.EpochUnit;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Every {@link Convention} of one file. Thread-safe. */
@@ -49,5 +52,11 @@ final class Conventions {
                 throw new InvalidInputException(problem);
             }
         }
+    }
+
+    /** See {@link Convention#findContradiction}. The epoch unit has no default. */
+    static Optional<String> findContradiction(List<Path> files, List<Conventions> conventions) {
+        return Convention.findContradiction(files, Lists.transform(conventions, file -> file.dateOrder))
+                .or(() -> Convention.findContradiction(files, Lists.transform(conventions, file -> file.decimalMark)));
     }
 }

@@ -348,7 +348,7 @@ final class CsvSource implements RowSource {
         int[] indexes = columnIndexes;
         return indexes != null
                 && IntStream.range(0, indexes.length)
-                        .filter(index -> indexes[index] != ColumnMatcher.NO_COLUMN)
+                        .filter(index -> matcher.isTableColumn(indexes[index]))
                         .allMatch(index -> index < record.getFieldCount()
                                 && matcher.acceptsBlankField(indexes[index], hasValue(record, index)));
     }

@@ -1,6 +1,7 @@
 package io.mergepool.cli.load;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
@@ -85,6 +86,18 @@ public final class FileStager {
         }
     }
 
+    /**
+     * Refuses a load in which one file was read under a default spelling rule, and another shows a different one.
+     *
+     * @param stagers one for each of {@code files}, which they have staged
+     */
+    public static void checkSharedConventions(List<Path> files, List<FileStager> stagers) {
+        Conventions.findContradiction(files, Lists.transform(stagers, stager -> stager.conventions))
+                .ifPresent(problem -> {
+                    throw createError(problem);
+                });
+    }
+
     /** Returns remarks for the user about parts of the file or table that the load leaves out. */
     public List<String> listNotes() {
         return List.copyOf(notes);
@@ -112,6 +125,9 @@ public final class FileStager {
                 conventions.discardAssumptions();
             }
             conventions.checkResolved();
+            if (file.equals(name) && rows.getRowCount() > earlierRowCount) {
+                InputFiles.checkNoPartitionValue(file, matcher);
+            }
         } catch (InvalidInputException | IOException | UncheckedIOException error) {
             throw createError(name + ": " + error.getMessage());
         }

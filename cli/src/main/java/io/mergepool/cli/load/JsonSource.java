@@ -110,7 +110,7 @@ final class JsonSource implements RowSource {
     /** A key such as _id matches the column id only if no row of the file has the key id. */
     private int matchKey(String key) {
         int columnIndex = matcher.matchColumn(key);
-        if (columnIndex == ColumnMatcher.NO_COLUMN || !matcher.hasDifferentAffixes(key, columnIndex)) {
+        if (!matcher.isTableColumn(columnIndex) || !matcher.hasDifferentAffixes(key, columnIndex)) {
             return columnIndex;
         }
         if (closelyMatchedColumns == null) {
@@ -123,8 +123,7 @@ final class JsonSource implements RowSource {
         if (!closelyMatchedColumns.get(columnIndex)) {
             return columnIndex;
         }
-        matcher.skipSimilarName(key, columnIndex);
-        return ColumnMatcher.NO_COLUMN;
+        return matcher.skipSimilarName(key, columnIndex);
     }
 
     /** Reads all rows, and returns the columns that a key matches with the same leading and trailing punctuation. */

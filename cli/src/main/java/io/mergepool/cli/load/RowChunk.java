@@ -1,6 +1,7 @@
 package io.mergepool.cli.load;
 
 import io.mergepool.client.JavaValues;
+import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.MergepoolException;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -39,12 +40,12 @@ final class RowChunk {
                     && rows.size() < MAX_ROW_COUNT
                     && rows.size() * matcher.getMatchedColumnCount() < MAX_VALUE_COUNT
                     && characterCount < MAX_CHARACTER_COUNT) {
-                @Nullable Object[] values = new Object[matcher.getColumnCount()];
+                @Nullable Object[] values = new Object[matcher.getTombstoneIndex() + 1];
                 isLast = !source.readRow(values);
                 if (!isLast) {
                     positions[rows.size()] = source.getPosition();
                     rows.add(values);
-                    characterCount += countCharacters(values);
+                    characterCount += countCharacters(values, matcher.getColumnCount());
                 }
             }
         } catch (InvalidInputException error) {
@@ -70,7 +71,8 @@ final class RowChunk {
         try {
             for (rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
                 @Nullable Object[] values = rows.get(rowIndex);
-                for (int index = 0; index < values.length; index++) {
+                checkNoTombstone(values[vectors.length], converter);
+                for (int index = 0; index < vectors.length; index++) {
                     columnName = names[index];
                     Object rawValue = values[index];
                     Object value = rawValue == null ? null : converter.convertValue(rawValue, types[index]);
@@ -111,13 +113,21 @@ final class RowChunk {
         batch.setRowCount(rows.size());
     }
 
+    private void checkNoTombstone(@Nullable Object value, ValueConverter converter) {
+        columnName = MergepoolClient.DELETED_COLUMN;
+        if (value != null && Boolean.TRUE.equals(converter.convertValue(value, MinorType.BIT))) {
+            throw new InvalidInputException(
+                    "the row is marked as deleted, but load only upserts; remove such rows, or send them in an ingest");
+        }
+    }
+
     /** Parses every value only to settle the conventions, and skips the invalid ones. */
     void observeConventions(Schema schema, Conventions conventions) {
         ValueConverter converter =
                 conventions.createConverter(source.suggestsDecimalComma(), this::describeValuePosition);
         for (rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
             @Nullable Object[] values = rows.get(rowIndex);
-            for (int index = 0; index < values.length; index++) {
+            for (int index = 0; index < schema.getFields().size(); index++) {
                 Field column = schema.getFields().get(index);
                 columnName = column.getName();
                 Object value = values[index];
@@ -136,9 +146,10 @@ final class RowChunk {
         return source.describePosition(positions[rowIndex]) + ", column " + columnName;
     }
 
-    private static long countCharacters(@Nullable Object[] values) {
+    private static long countCharacters(@Nullable Object[] values, int columnCount) {
         long characterCount = 0;
-        for (Object value : values) {
+        for (int index = 0; index < columnCount; index++) {
+            Object value = values[index];
             if (value instanceof String text) {
                 characterCount += text.length();
             } else if (value instanceof byte[] bytes) {

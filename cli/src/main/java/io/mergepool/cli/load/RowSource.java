@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** The rows of an input file. Methods throw InvalidInputException for a defect at {@link #getPosition}. */
 interface RowSource extends Closeable {
     /**
-     * Stores the next row in {@code values}, which arrives filled with null and is indexed by table column. A value is
+     * Stores the next row in {@code values}, which arrives filled with null and is indexed as {@link ColumnMatcher#matchColumn} says. A value is
      * a String to parse, or a typed Java object. Returns false at the end.
      */
     boolean readRow(@Nullable Object[] values) throws IOException;

@@ -39,6 +39,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 @SlowTest
@@ -708,6 +709,25 @@ class FileStagerTest {
 
     private static List<List<Object>> stageFile(Path file, String... flags) throws IOException {
         return stageFile(SCHEMA, file, flags);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "k,v,_deleted\na,1,false\nb,2,\nc,,%s\n",
+                "_DELETED,k,v\n0,a,1\n,b,2\n%s,c,\n",
+                "{\"k\": \"a\", \"v\": \"1\"}\n{\"k\": \"b\", \"v\": \"2\"}\n{\"k\": \"c\", \"_deleted\": %s}\n"
+            })
+    void ignoresDeletedColumnOnlyIfNoRowIsMarked(String template) throws IOException {
+        Path file = directory.resolve("changes");
+
+        Files.writeString(file, template.replace("%s", "false"));
+        assertThat(stageFile(TEXT_SCHEMA, file, "--ignore-extra-columns"))
+                .containsExactly(List.of("a", "1"), List.of("b", "2"), Arrays.asList("c", null));
+
+        Files.writeString(file, template.replace("%s", "true"));
+        assertThatThrownBy(() -> stageFile(TEXT_SCHEMA, file, "--ignore-extra-columns"))
+                .hasMessageContainingAll("column _deleted", "marked as deleted");
     }
 
     /** The first column of {@code schema} is the key. */
