@@ -17,4 +17,4 @@ twice.
 **Cost.** One object for each group. Records last 24.5 hours, as a margin for clocks. In the first 24.5 hours after an
 upgrade, an old id that a ledger of 0.2.0 still has is taken for a repeat, because those entries have no time.
 
-**Test.** `UpdateExecutionTest.expiredRequestIdStartsANewRequest`. It fails if the identity omits the period.
+**Test.** The leader's index has since replaced the records. `LedgerExpiryTest.statementWithExpiredIdStoresTheRowsThatItReports` covers it.

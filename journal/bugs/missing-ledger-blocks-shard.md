@@ -11,4 +11,5 @@ stay in the log until the file is restored.
 
 **Cost.** None.
 
-**Test.** `LedgerExpiryTest.namesADamagedRunUntilItIsRestored`. It fails without the fix.
+**Test.** `LedgerExpiryTest.namesADamagedRunUntilItIsRestored`. It fails without the fix. For the leader's index,
+see `DeduplicationIndexTest.lostProducerRunRefusesNewProducerAndBlocksNoQuery`.

@@ -184,6 +184,20 @@ class DeduplicationIndexTest {
         verifyRepeatsOnNewLeader(CHECKPOINT_REQUEST_COUNT);
     }
 
+    @Test
+    void lostProducerRunRefusesNewProducerAndBlocksNoQuery() {
+        writeBatches(0, CHECKPOINT_REQUEST_COUNT);
+        String name = readCheckpoint().getLedgers(0).getState().getProducerRuns(0).getName();
+        bucket.getContents().delete(List.of(name, name + ".copy")).join();
+        script.restartOwner();
+
+        assertThatThrownBy(() -> simulator.waitForResult(commitRows(SHARD, createRequestId("new", 1), 2)))
+                .hasMessageContaining(name)
+                .matches(error -> MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA));
+        simulator.waitForResult(script.owner.host.awaitAcknowledgedWrites(List.of(SHARD)));
+        assertThat(script.queryRows()).containsOnlyKeys(1L);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void namesLostObjectUntilItIsRestored(boolean isRun) {

@@ -1,5 +1,6 @@
 package io.mergepool.simulation;
 
+import io.mergepool.protocol.CommitOutcome;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static io.mergepool.simulation.ScriptedCluster.createRequestId;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -128,22 +129,33 @@ class LedgerExpiryTest {
     }
 
     @Test
-    void idInShardLedgerDropsNoInsertThatReadsATable() {
+    void statementWithExpiredIdStoresTheRowsThatItReports() {
         script.createTable();
-        recordInShardLedger("nightly");
+        assertThat(insertRows(1)).isOne();
+        simulator.advanceTime(RETENTION.dividedBy(2));
+        assertThat(insertRows(1, 2)).isOne();
+        assertThat(script.queryRows()).containsOnlyKeys(1L);
+
+        simulator.advanceTime(RETENTION.multipliedBy(2));
         script.restartOwner();
-        Map<ShardId, RowBatch> changes = Map.of(SHARD, script.createUpserts(1, 1));
-        simulator.waitForResult(new SimulatedStatement(
+
+        assertThat(insertRows(1, 2, 3)).isEqualTo(3);
+        assertThat(script.queryRows()).containsOnlyKeys(1L, 2L, 3L);
+    }
+
+    /** Runs an INSERT that reads the table, always with the same request id, and returns its row count. */
+    private long insertRows(long... rowIds) {
+        Map<ShardId, RowBatch> changes = Map.of(SHARD, script.createUpserts(1, rowIds));
+        CommitOutcome outcome = simulator.waitForResult(new SimulatedStatement(
                         script.cluster,
                         script.owner,
                         List.of(SHARD),
                         /* mayInsertKeys= */ true,
-                        createRequestId("nightly", 1),
+                        createRequestId("weekly", 1),
                         (_, _, _) -> SimulatedStatement.createEvaluation(List.of(SHARD), changes))
                 .executeStatement(Duration.ZERO));
         simulator.waitForResult(script.owner.host.awaitAcknowledgedWrites(List.of(SHARD)));
-
-        assertThat(script.queryRows()).containsOnlyKeys(1L);
+        return outcome.getRowCount();
     }
 
     /** Asks for the shard for 40 s, as the node's reconciler does. */
