@@ -270,7 +270,7 @@ final class NestedQueryGenerator {
                         .formatted(
                                 value,
                                 pickOne("=", "<>", "<", "<=", ">", ">="),
-                                pickOne("1", "2", "'3'", "2.5", "1e0", "7 / 2."));
+                                pickOne("1", "2", "'3'", "2.5", "CAST(1 AS DOUBLE)", "7 / 2."));
             case 10 -> pickOne("EXISTS (", "NOT EXISTS (") + createQuery(columns, 1, depth - 1) + ")";
             case 11 -> value + pickOne(" IN (", " NOT IN (") + createQuery(columns, 1, depth - 1) + ")";
             case 12 ->

@@ -39,7 +39,7 @@ final class WarmUp {
             "DELETE FROM t WHERE s = 'a'");
 
     private static final String CONSTANT_QUERY =
-            "SELECT 1, 1.5, 1e0, 'a', TRUE, DATE '2000-01-01', TIMESTAMP '2000-01-01 00:00:00', CAST(NULL AS BIGINT)";
+            "SELECT 1, 1.5, 1::DOUBLE, 'a', TRUE, DATE '2000-01-01', TIMESTAMP '2000-01-01 00:00:00', CAST(NULL AS BIGINT)";
 
     private WarmUp() {}
 

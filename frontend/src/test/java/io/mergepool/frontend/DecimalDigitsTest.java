@@ -29,8 +29,8 @@ class DecimalDigitsTest {
         server.executeUpdate(
                 "CREATE TABLE rates (id DECIMAL PRIMARY KEY, rate NUMERIC NOT NULL, declared NUMERIC(38, 18))");
         server.executeUpdate("CREATE TABLE inputs (id INT PRIMARY KEY, digits VARCHAR, x DOUBLE)");
-        server.executeUpdate(
-                "INSERT INTO inputs VALUES (1, '1.08345', 1e0 / 300), (2, '%s', 1.5e-20)".formatted(LONG_FRACTION));
+        server.executeUpdate("INSERT INTO inputs VALUES (1, '1.08345', 1::DOUBLE / 300), (2, '%s', 1.5e-20)"
+                .formatted(LONG_FRACTION));
         server.executeUpdate(
                 "CREATE TABLE balances (id INT PRIMARY KEY, large DECIMAL(38, 2), small DECIMAL(12, 2), share DECIMAL(3, 1))");
         server.executeUpdate("INSERT INTO balances VALUES (1, 9000000000000000000000, 1, 7), (2, 0.01, 1, 99.9)");
@@ -99,17 +99,15 @@ class DecimalDigitsTest {
             UPDATE rates SET rate = coalesce(CASE WHEN id = 1 THEN 12345.1234567890123456 / 1E+2 END, 0) => 123.451234567890123456
             UPDATE rates SET rate = 2 WHERE id + 1000000000000000000 = 1E+18 => 1
             UPDATE rates SET rate = 2 WHERE id + 1000000000000000000 NOT IN (1E+18, 2E+18) => 2
+            UPDATE rates SET rate = 2 WHERE (id + 1000000000000000000, 1) IN ((1E+18, 1)) => 1
+            UPDATE rates SET rate = greatest(rate + 9007199254740992, 0E-18) => 9007199254740993
+            UPDATE rates SET rate = v.x FROM (VALUES (0, 0E-18), (1, 9007199254740993)) v (id, x) WHERE v.id = rates.id => 9007199254740993
+            INSERT INTO rates (id, rate) SELECT id, id * 12345.123456789012345678 * 1E+2 FROM inputs WHERE id = 1 => 1234512.3456789012345678
             """)
     void exponentLiteralKeepsDigits(String sql, String expectedRate) throws Exception {
         server.queryRows(sql);
 
         assertThat(queryDecimal("SELECT rate FROM rates")).isEqualByComparingTo(expectedRate);
-    }
-
-    @Test
-    void exponentLiteralIsDoubleElsewhere() throws Exception {
-        assertThat(server.queryText("SELECT id * 1e0 / 0, id * 1e30 * 1e30, 1e-300, x < 1e-2 FROM inputs WHERE id = 1"))
-                .isEqualTo("Infinity|1.0000000000000001E60|1.0E-300|true");
     }
 
     @Test

@@ -44,9 +44,9 @@ class StatementTest {
             SELECT * FROM t ORDER BY k => -2|bb|2.00|null;1|a|1.01|2026-01-31;3|c|null|2026-03-01
             SELECT s FROM t ORDER BY n DESC, k => bb;a;c
             SELECT K AS "Key" FROM "T" WHERE "S" != 'a' ORDER BY "Key" DESC LIMIT 1 => 3
-            SELECT 7 / 2, -7 % 2, 7.0 / 2, 1e0 / 0, 2147483648 + 1 => 3|-1|3.50|Infinity|2147483649
+            SELECT 7 / 2, -7 % 2, 7.0 / 2, 1::DOUBLE / 0, 2147483648 + 1 => 3|-1|3.50|Infinity|2147483649
             SELECT '1.5'::DOUBLE, CAST(2.5 AS INT), CAST(k AS TEXT), CAST('t' AS BOOLEAN) FROM t WHERE k = 1 => 1.5|3|1|true
-            SELECT round(2.45, 1), round(15, -1), round(2.5e0), sqrt(4), power(2, 10), sign(-3), mod(7, 4) => 2.5|20|3.0|2.0|1024.0|-1|3
+            SELECT round(2.45, 1), round(15, -1), round(2.5::DOUBLE), sqrt(4), power(2, 10), sign(-3), mod(7, 4) => 2.5|20|3.0|2.0|1024.0|-1|3
             SELECT substr('abc', 2), position('c' IN 'a😀c'), ltrim(' a '), 'Ab' ILIKE 'a_', starts_with('ab', 'a') => bc|3|a |true|true
             SELECT year(d), extract(DOW FROM d), quarter(d), d + INTERVAL '1' MONTH FROM t WHERE k = 1 => 2026|6|1|2026-02-28T00:00
             SELECT CAST(TIMESTAMP '2026-01-01 01:02:03.000004' AS VARCHAR), now() = current_timestamp, current_date <= now() => 2026-01-01 01:02:03.000004|true|true
@@ -64,7 +64,7 @@ class StatementTest {
             SELECT sum(n) / count(*), sum(n) * 0.15, sum(n) + 0.005, 100.0 * min(n) / sum(n) FROM t => 1.003333333333333333|0.4515|3.015|33.5548172757475083056
             SELECT sum(CAST(k AS BIGINT)) / 3, sum(CAST(k AS BIGINT)) * 0.5, CASE WHEN TRUE THEN 0.25 ELSE sum(CAST(k AS BIGINT)) END, coalesce(sum(n), 0) FROM t => 0.6666666666666667|1.0|0.25|3.01
             SELECT 0.25 UNION ALL SELECT sum(CAST(k AS BIGINT)) FROM t => 0.25;2.00
-            SELECT CAST(1.2345678901 AS DECIMAL(38, 10)) * CAST(2.0000000001 AS DECIMAL(38, 10)), CAST(1.5 AS DECIMAL), CAST(1e-7 AS VARCHAR) => 2.46913578032345678901|1.5|1e-07
+            SELECT CAST(1.2345678901 AS DECIMAL(38, 10)) * CAST(2.0000000001 AS DECIMAL(38, 10)), CAST(1.5 AS DECIMAL), CAST(1e-7::DOUBLE AS VARCHAR) => 2.46913578032345678901|1.5|1e-07
             SELECT timestampadd(HOUR, k, CAST(d AS TIMESTAMP)), d - INTERVAL '31' DAY, INTERVAL '1' DAY * 2 + d FROM t WHERE k = 1 => 2026-01-31T01:00|2025-12-31T00:00|2026-02-02T00:00
             SELECT k FROM t WHERE d = '2026-01-31' AND d < TIMESTAMP '2026-01-31 10:00:00' AND k = '1' => 1
             SELECT sum((SELECT max(u.k) FROM t u WHERE u.s <> t.s)) FROM t => 7

@@ -2,9 +2,7 @@ package io.mergepool.postgres.session;
 
 import static io.mergepool.query.value.SqlErrors.createUnsupported;
 
-import io.mergepool.common.ErrorCode;
 import io.mergepool.common.Identifiers;
-import io.mergepool.common.MergepoolException;
 import io.mergepool.frontend.statement.SqlServices;
 import io.mergepool.frontend.statement.StatementCaller;
 import io.mergepool.frontend.statement.Transaction;
@@ -13,21 +11,17 @@ import io.mergepool.postgres.copy.CopyLoader;
 import io.mergepool.postgres.wire.MessageWriter;
 import io.mergepool.postgres.wire.ResultField;
 import io.mergepool.postgres.wire.SqlState;
-import io.mergepool.postgres.wire.TextValues;
 import io.mergepool.query.Session;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.TenantAccess;
 import io.mergepool.query.value.ColumnNames;
 import io.mergepool.query.value.SqlErrors;
 import io.mergepool.sql.bind.PostgresType;
-import io.mergepool.sql.bind.StatementPlanner;
 import io.mergepool.sql.parse.ParsedStatement;
 import io.mergepool.sql.parse.StatementSyntax;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -73,51 +67,28 @@ record CommandExecutor(
     }
 
     Description describeStatement(PreparedCommand statement) {
-        List<PostgresType> types = new ArrayList<>(statement.parameterTypes);
-        List<ResultField> fields = switch (statement.command) {
-            case SqlCommand.Engine engine -> inferTypes(engine.sql(), types);
-            case SqlCommand.ShowSetting show -> describeSetting(show);
-            default -> List.of();
+        Description description = switch (statement.command) {
+            case SqlCommand.Engine engine -> createDescriber(engine, statement).describeStatement();
+            case SqlCommand.ShowSetting show -> new Description(statement.parameterTypes, describeSetting(show));
+            default -> new Description(statement.parameterTypes, List.of());
         };
+        List<PostgresType> types = new ArrayList<>(description.parameterTypes());
         Collections.replaceAll(types, PostgresType.UNKNOWN, PostgresType.TEXT);
-        return new Description(types, fields);
+        return new Description(types, description.fields());
     }
 
-    /** Replaces the unknown ones among {@code types}, and returns the fields of the result. */
-    private List<ResultField> inferTypes(String sql, List<PostgresType> types) {
-        @Nullable
-        Object[] samples = types.stream()
-                .limit(parseStatement(sql).parameterCount())
-                .map(CommandExecutor::createSampleValue)
-                .toArray();
-        StatementPlanner.Description description;
-        try {
-            description = services.statements()
-                    .describeStatement(session, sql, Arrays.stream(samples).allMatch(Objects::isNull) ? null : samples);
-        } catch (MergepoolException error) {
-            if (error.getCode() != ErrorCode.INVALID_ARGUMENT) {
-                throw error;
-            }
-            // A sample is not valid in every position, as NULL is not in LIMIT.
-            description = services.statements().describeStatement(session, sql, null);
+    /** Returns the fields to announce for {@code portal}, after {@link #openCursor}. */
+    List<ResultField> describePortal(Portal portal) {
+        if (portal.cursor == null) {
+            return List.of();
         }
-        for (int index = 0; index < samples.length; index++) {
-            if (types.get(index) == PostgresType.UNKNOWN) {
-                types.set(
-                        index,
-                        PostgresType.fromColumnType(description.parameterTypes().get(index)));
-            }
-        }
-        return description.columns().stream().map(ResultField::fromColumn).toList();
+        return portal.statement.command instanceof SqlCommand.Engine engine
+                ? createDescriber(engine, portal.statement).describeExecution(portal.cursor.fields())
+                : portal.cursor.fields();
     }
 
-    /** The planner takes a parameter's type from its value. */
-    private static @Nullable Object createSampleValue(PostgresType type) {
-        return switch (type) {
-            case BOOL, INT2, INT4, INT8, FLOAT4, FLOAT8, NUMERIC -> TextValues.parseValue(type, "1");
-            case DATE, TIMESTAMP, TIMESTAMPTZ -> TextValues.parseValue(type, "2000-01-01");
-            default -> null;
-        };
+    private StatementDescriber createDescriber(SqlCommand.Engine engine, PreparedCommand statement) {
+        return new StatementDescriber(services.statements(), session, engine.sql(), statement.parameterTypes);
     }
 
     private static List<ResultField> describeSetting(SqlCommand.ShowSetting show) {

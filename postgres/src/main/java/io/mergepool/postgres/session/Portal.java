@@ -12,6 +12,7 @@ import io.mergepool.postgres.wire.SqlState;
 import io.mergepool.query.value.Casts;
 import io.mergepool.query.value.SqlValues;
 import io.mergepool.sql.bind.PostgresType;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -38,8 +39,8 @@ final class Portal implements AutoCloseable {
         this.announcedFields = statement.announcedFields;
     }
 
-    void writeDescription(MessageWriter writer) {
-        announcedFields = cursor == null ? List.of() : cursor.fields();
+    void writeDescription(MessageWriter writer, List<ResultField> fields) {
+        announcedFields = fields;
         statement.announcedFields = announcedFields;
         writer.writeRowDescription(announcedFields, formats);
     }
@@ -68,12 +69,18 @@ final class Portal implements AutoCloseable {
         writer.writeSignal(MessageWriter.Signal.PORTAL_SUSPENDED);
     }
 
-    /** The planner derives types from the values of parameters, so those can change the type of a result. */
+    /** A plan can have a narrower type than {@link StatementDescriber} has announced for all values of the parameters. */
     private List<Integer> listConvertedIndexes(List<ResultField> actual, List<ResultField> expected) {
         if (actual.equals(expected)) {
             return List.of();
         }
         if (!Lists.transform(actual, ResultField::name).equals(Lists.transform(expected, ResultField::name))) {
+            throw createTypeChangeError();
+        }
+        // A driver rounds each value to the announced scale.
+        if (IntStream.range(0, actual.size())
+                .anyMatch(index -> expected.get(index).typeModifier() != -1
+                        && !expected.get(index).equals(actual.get(index)))) {
             throw createTypeChangeError();
         }
         List<Integer> indexes = IntStream.range(0, actual.size())
@@ -91,6 +98,8 @@ final class Portal implements AutoCloseable {
         return switch (value) {
             case Long number
             when type == PostgresType.INT8 || (type == PostgresType.INT4 && number == number.intValue()) -> number;
+            case Double number
+            when type == PostgresType.NUMERIC -> Double.isFinite(number) ? BigDecimal.valueOf(number) : number;
             case Number number when type == PostgresType.NUMERIC -> SqlValues.toDecimal(number);
             case Number number when type == PostgresType.FLOAT8 -> Casts.castExactly(number, ColumnType.DOUBLE);
             default -> throw createTypeChangeError();

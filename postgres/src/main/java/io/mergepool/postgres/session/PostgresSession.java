@@ -20,6 +20,7 @@ import io.mergepool.query.value.SqlErrors;
 import io.mergepool.query.value.SqlValues;
 import io.mergepool.sql.bind.PostgresType;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -197,7 +198,7 @@ public final class PostgresSession implements AutoCloseable {
                 runWithTimeout(() -> {
                     executor.openCursor(portal);
                     if (portal.cursor != null) {
-                        portal.writeDescription(writer);
+                        portal.writeDescription(writer, executor.describePortal(portal));
                     }
                     executePortal(portal, 0, !commands.hasNext());
                 });
@@ -253,7 +254,12 @@ public final class PostgresSession implements AutoCloseable {
                     : decodeParameter(statement, index, message.readBytes(length), formats.isBinary(index));
         }
         long sizeBytes = statement.sizeBytes + 2L * message.getSizeBytes() + SqlValues.estimateSizeBytes(parameters);
-        objects.addPortal(portalName, new Portal(statement, parameters, FormatCodes.readCodes(message), sizeBytes));
+        // A client may declare more parameters than the statement uses.
+        @Nullable
+        Object[] usedParameters = new Object[parameters.length == 0 ? 0 : executor.countParameters(statement.command)];
+        Arrays.setAll(
+                usedParameters, index -> statement.parameterTypes.get(index).declareParameter(parameters[index]));
+        objects.addPortal(portalName, new Portal(statement, usedParameters, FormatCodes.readCodes(message), sizeBytes));
         writer.writeSignal(MessageWriter.Signal.BIND_COMPLETE);
     }
 
@@ -301,7 +307,7 @@ public final class PostgresSession implements AutoCloseable {
         } else {
             Portal portal = objects.getPortal(message.readString());
             executor.openCursor(portal);
-            portal.writeDescription(writer);
+            portal.writeDescription(writer, executor.describePortal(portal));
         }
     }
 

@@ -28,6 +28,9 @@ public final class BinaryValues {
     private static final int NUMERIC_BASE = 10_000;
     private static final int NUMERIC_GROUP_LENGTH = 4;
     private static final int NUMERIC_NEGATIVE_SIGN = 0x4000;
+    private static final int NUMERIC_NAN_SIGN = 0xC000;
+    private static final int NUMERIC_INFINITY_SIGN = 0xD000;
+    private static final int NUMERIC_NEGATIVE_INFINITY_SIGN = 0xF000;
     private static final int NUMERIC_HEADER_BYTES = 8;
     private static final int MAX_NUMERIC_GROUP_COUNT = 100;
 
@@ -102,12 +105,25 @@ public final class BinaryValues {
             case INT4 -> output.writeInt(Math.toIntExact((Long) value));
             case INT8 -> output.writeLong((Long) value);
             case FLOAT8 -> output.writeDouble((Double) value);
-            case NUMERIC -> writeNumeric(output, (BigDecimal) value);
+            case NUMERIC -> {
+                if (value instanceof Double number) {
+                    writeNonFiniteNumeric(output, number);
+                } else {
+                    writeNumeric(output, (BigDecimal) value);
+                }
+            }
             case DATE -> output.writeInt(Math.toIntExact(ChronoUnit.DAYS.between(EPOCH_DATE, (LocalDate) value)));
             case TIMESTAMPTZ ->
                 output.writeLong(Math.subtractExact(Values.toLong(ColumnType.TIMESTAMP, value), EPOCH_MICROS));
             default -> output.writeCharSequence(TextValues.formatValue(value), UTF_8);
         }
+    }
+
+    private static void writeNonFiniteNumeric(ByteBuf output, double value) {
+        int sign = Double.isNaN(value)
+                ? NUMERIC_NAN_SIGN
+                : value > 0 ? NUMERIC_INFINITY_SIGN : NUMERIC_NEGATIVE_INFINITY_SIGN;
+        output.writeShort(0).writeShort(0).writeShort(sign).writeShort(0);
     }
 
     private static void writeNumeric(ByteBuf output, BigDecimal value) {

@@ -20,6 +20,10 @@ public record ResultField(String name, PostgresType type, int typeModifier) {
                 type.precision() == 0 ? -1 : (type.precision() << 16) + type.scale() + TYPE_MODIFIER_OFFSET);
     }
 
+    public ResultField removeModifier() {
+        return new ResultField(name, type, -1);
+    }
+
     public int getTypeOid() {
         return type.getOid();
     }

@@ -1,14 +1,18 @@
 package io.mergepool.postgres.wire;
 
+import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
+import io.mergepool.common.ErrorReason;
 import io.mergepool.format.ColumnType;
 import io.mergepool.query.value.Casts;
+import io.mergepool.query.value.SqlErrors;
 import io.mergepool.query.value.SqlValues;
 import io.mergepool.sql.bind.PostgresType;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.HexFormat;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
@@ -16,6 +20,9 @@ import java.util.regex.Pattern;
 public final class TextValues {
     private static final Pattern ZONE_OFFSET =
             Pattern.compile("(?<=:\\d\\d(\\.\\d{1,9})?) ?(Z|[+-]\\d\\d(:?\\d\\d){0,2})$");
+
+    /** PostgreSQL accepts a hyphen after any group of four digits. */
+    private static final Pattern UUID_DIGITS = Pattern.compile("(\\p{XDigit}{4}-?){7}\\p{XDigit}{4}");
 
     private TextValues() {}
 
@@ -34,15 +41,43 @@ public final class TextValues {
     public static Object parseValue(PostgresType type, String text) {
         return switch (type) {
             case BOOL -> Casts.castValue(text, ColumnType.BOOLEAN);
-            case INT2, INT4, INT8, OID -> Casts.castExactly(text, ColumnType.BIGINT);
-            case FLOAT4, FLOAT8 -> Casts.castValue(text, ColumnType.DOUBLE);
+            case INT2, INT4 -> Casts.castExactly(text, ColumnType.INT);
+            case INT8, OID -> Casts.castExactly(text, ColumnType.BIGINT);
+            case FLOAT4 -> parseFloat(text);
+            case FLOAT8 -> Casts.castValue(text, ColumnType.DOUBLE);
             case NUMERIC -> SqlValues.parseDecimal(text.strip());
             case DATE -> Casts.castValue(text, ColumnType.DATE);
             // PostgreSQL ignores the offset of a timestamp without time zone.
             case TIMESTAMP -> Casts.castValue(ZONE_OFFSET.matcher(text).replaceFirst(""), ColumnType.TIMESTAMP);
             case TIMESTAMPTZ -> Casts.castValue(text, ColumnType.TIMESTAMP);
+            case UUID -> normalizeUuid(text);
             default -> text;
         };
+    }
+
+    private static float parseFloat(String text) {
+        double wideValue = (Double) Casts.castValue(text, ColumnType.DOUBLE);
+        if (!Double.isFinite(wideValue)) {
+            return (float) wideValue;
+        }
+        float value = Float.parseFloat(text.strip());
+        if (Float.isInfinite(value)) {
+            throw createInvalidArgument(
+                    ErrorReason.VALUE_OUT_OF_RANGE, "Type real cannot hold the value " + SqlErrors.quoteValue(text));
+        }
+        return value;
+    }
+
+    /** Returns the form that the binary format gives: lower case, with four hyphens. */
+    private static String normalizeUuid(String text) {
+        String body = text.startsWith("{") && text.endsWith("}") ? text.substring(1, text.length() - 1) : text;
+        if (!UUID_DIGITS.matcher(body).matches()) {
+            throw createInvalidArgument(
+                    ErrorReason.INVALID_TEXT,
+                    SqlErrors.quoteValue(text) + " is not a valid uuid; expected 32 hexadecimal digits");
+        }
+        return BinaryValues.decodeValue(PostgresType.UUID, HexFormat.of().parseHex(body.replace("-", "")))
+                .toString();
     }
 
     public static String formatValue(Object value) {

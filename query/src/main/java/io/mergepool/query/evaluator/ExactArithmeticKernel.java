@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The five arithmetic operators on integers and decimals: in longs where the values allow it, and else in 128 bits. */
 final class ExactArithmeticKernel extends CallKernel {
     private final ScalarFunction function;
+    private final boolean checksDigits;
     private final long maxValue;
     private final ScanBuffers leftBuffers;
     private final ScanBuffers rightBuffers;
@@ -28,7 +29,9 @@ final class ExactArithmeticKernel extends CallKernel {
 
     ExactArithmeticKernel(Expression.Call call, VectorCompiler compiler) {
         super(call, compiler);
-        function = call.function() == ScalarFunction.CHECKED_DIVIDE ? ScalarFunction.DIVIDE : call.function();
+        checksDigits =
+                call.function() == ScalarFunction.CHECKED_DIVIDE || call.function() == ScalarFunction.STICKY_DIVIDE;
+        function = checksDigits ? ScalarFunction.DIVIDE : call.function();
         maxValue = getMaxValue(call.type());
         leftBuffers = compiler.createBuffers();
         rightBuffers = compiler.createBuffers();
@@ -112,9 +115,7 @@ final class ExactArithmeticKernel extends CallKernel {
             return tryComputeDecimals(nulls, count, index -> {
                 boolean isDividendZero = result.loadValue(left, index).getLowWord() == 0 && result.getHighWord() == 0;
                 result.shiftDigits(missingScale + rightScale, mode).divideBy(divisors.values()[index], mode);
-                if (call.function() == ScalarFunction.CHECKED_DIVIDE
-                        && !isDividendZero
-                        && result.hasMagnitudeBelow(minQuotient)) {
+                if (checksDigits && !isDividendZero && result.hasMagnitudeBelow(minQuotient)) {
                     throw new ArithmeticException("The quotient must be checked for lost digits");
                 }
                 return result;

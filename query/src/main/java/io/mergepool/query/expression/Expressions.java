@@ -116,6 +116,7 @@ public final class Expressions {
         return switch (call.function()) {
             case AND, OR, NOT, CASE, COALESCE, IS_NULL, IS_NOT_DISTINCT, GREATEST, LEAST, IN, COMPARE, ROW_KEY -> false;
             case UPPER, LOWER, LENGTH, LEFT, RIGHT, POSITION, STARTS_WITH, ENDS_WITH, LTRIM, RTRIM, EXTRACT -> false;
+            case DOUBLE_TO_BITS, BITS_TO_DOUBLE -> false;
             case LIKE ->
                 !(arguments.getLast() instanceof Constant escape
                         && "".equals(escape.value())

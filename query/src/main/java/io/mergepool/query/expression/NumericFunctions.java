@@ -9,7 +9,9 @@ import io.mergepool.query.value.Casts;
 import io.mergepool.query.value.SqlErrors;
 import io.mergepool.query.value.SqlValues;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.util.function.Function;
 
 /** Arithmetic on values that are not NULL. A result outside its type, and exact division by zero, are errors. */
 public final class NumericFunctions {
@@ -45,7 +47,7 @@ public final class NumericFunctions {
         }
     }
 
-    static BigDecimal computeCheckedQuotient(Object dividend, Object divisor, ColumnType type) {
+    private static BigDecimal computeQuotient(Object dividend, Object divisor, ColumnType type) {
         checkDivisor(dividend, divisor);
         BigDecimal quotient = computeDecimal(
                 ScalarFunction.DIVIDE, SqlValues.toDecimal(dividend), SqlValues.toDecimal(divisor), type);
@@ -58,8 +60,45 @@ public final class NumericFunctions {
                             Casts.countIntegerDigits(type),
                             type));
         }
-        if (quotient.precision() < MIN_SIGNIFICANT_DIGITS
-                && quotient.multiply(SqlValues.toDecimal(divisor)).compareTo(SqlValues.toDecimal(dividend)) != 0) {
+        return quotient;
+    }
+
+    private static boolean hasLostDigits(BigDecimal quotient, Object dividend, Object divisor) {
+        return quotient.precision() < MIN_SIGNIFICANT_DIGITS
+                && quotient.multiply(SqlValues.toDecimal(divisor)).compareTo(SqlValues.toDecimal(dividend)) != 0;
+    }
+
+    private static boolean hasLostDigits(BigDecimal rounded, double value) {
+        return rounded.precision() < MIN_SIGNIFICANT_DIGITS && rounded.doubleValue() != value;
+    }
+
+    static BigDecimal computeStickyQuotient(Object dividend, Object divisor, ColumnType type) {
+        BigDecimal quotient = computeQuotient(dividend, divisor, type);
+        return hasLostDigits(quotient, dividend, divisor)
+                ? roundWithStickyDigit(
+                        mode -> SqlValues.toDecimal(dividend).divide(SqlValues.toDecimal(divisor), type.scale(), mode))
+                : quotient;
+    }
+
+    static BigDecimal castWithStickyDigit(Object value, ColumnType type) {
+        BigDecimal number = Casts.parseExactNumber(value, type);
+        BigDecimal rounded = (BigDecimal) Casts.castValue(number, type);
+        return value instanceof Double real && !hasLostDigits(rounded, real)
+                ? rounded
+                : roundWithStickyDigit(mode -> number.setScale(type.scale(), mode));
+    }
+
+    /** @param rounder rounds the exact value in a given mode */
+    private static BigDecimal roundWithStickyDigit(Function<RoundingMode, BigDecimal> rounder) {
+        BigDecimal truncated = rounder.apply(RoundingMode.DOWN);
+        boolean endsInZeroOrFive =
+                truncated.unscaledValue().mod(BigInteger.valueOf(5)).signum() == 0;
+        return endsInZeroOrFive ? rounder.apply(RoundingMode.UP) : truncated;
+    }
+
+    static BigDecimal computeCheckedQuotient(Object dividend, Object divisor, ColumnType type) {
+        BigDecimal quotient = computeQuotient(dividend, divisor, type);
+        if (hasLostDigits(quotient, dividend, divisor)) {
             throw createInvalidArgument(
                     ("The quotient of %s and %s has fewer than %d significant digits as %s; round it,"
                                     + " cast it to a DECIMAL with the scale that it needs, or cast an operand to DOUBLE")
@@ -85,7 +124,7 @@ public final class NumericFunctions {
 
     static BigDecimal castWithSignificantDigits(double value, ColumnType type) {
         BigDecimal result = (BigDecimal) Casts.castValue(value, type);
-        if (result.precision() < MIN_SIGNIFICANT_DIGITS && result.doubleValue() != value) {
+        if (hasLostDigits(result, value)) {
             throw createInvalidArgument(
                     "The value %s has fewer than %d significant digits as %s; round it, or cast it to a DECIMAL with the scale that it needs"
                             .formatted(Casts.formatValue(value), MIN_SIGNIFICANT_DIGITS, type));

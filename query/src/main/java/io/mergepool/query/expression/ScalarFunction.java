@@ -36,14 +36,23 @@ public enum ScalarFunction {
     IN,
     /** The INT -1, 0 or 1 for two exact numbers whose types no DECIMAL covers. */
     COMPARE,
-    /** A VARCHAR that is equal for two lists of arguments exactly if they are, so that IN can search among rows. */
+    /** A VARCHAR that is equal for two lists of arguments exactly if they are, even for exact numbers of different types. */
     ROW_KEY,
+    /** The bits of a DOUBLE as a BIGINT, which tells -0.0 from 0.0, and the inverse. */
+    DOUBLE_TO_BITS,
+    BITS_TO_DOUBLE,
     /** Converts its argument to the result type. */
     CAST,
     /** CAST to a DECIMAL, but an error if that rounds the value. */
     EXACT_CAST,
     /** CAST of a DOUBLE to a DECIMAL, with the check of {@link #CHECKED_DIVIDE}. */
     CHECKED_CAST,
+    /**
+     * EXACT_CAST of text or CHECKED_CAST of a DOUBLE, but where that fails for lost digits, the result is the neighbor of the
+     * exact value whose last digit is neither 0 nor 5. Rounding it to fewer digits, or comparing it with a number of fewer
+     * digits, has the same result as for the exact value.
+     */
+    STICKY_CAST,
 
     /**
      * Two arguments of the result type. For a DECIMAL result, they are DECIMALs of any precision and scale, and the
@@ -56,6 +65,8 @@ public enum ScalarFunction {
     REMAINDER,
     /** DIVIDE of DECIMALs, but an error if rounding leaves fewer than {@link NumericFunctions#MIN_SIGNIFICANT_DIGITS} digits. */
     CHECKED_DIVIDE,
+    /** CHECKED_DIVIDE, but rounds as {@link #STICKY_CAST} does instead of failing for lost digits. */
+    STICKY_DIVIDE,
     NEGATE,
     ABS,
     SIGN,

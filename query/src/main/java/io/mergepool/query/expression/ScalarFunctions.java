@@ -10,6 +10,7 @@ import io.mergepool.query.expression.Expression.Constant;
 import io.mergepool.query.value.Casts;
 import io.mergepool.query.value.ErrorValues;
 import io.mergepool.query.value.SqlValues;
+import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
 import java.util.Arrays;
@@ -67,6 +68,7 @@ public final class ScalarFunctions {
         if (arguments.size() == 1) {
             return switch (function) {
                 case CAST -> LongConversions.findCast(source, call.type());
+                case DOUBLE_TO_BITS, BITS_TO_DOUBLE -> LongUnaryOperator.identity();
                 case SQRT, EXP, LN, LOG10 ->
                     LongConversions.adaptDoubles(value -> NumericFunctions.computeReal(function, value));
                 default -> null;
@@ -97,12 +99,16 @@ public final class ScalarFunctions {
             case IN -> Arrays.stream(arguments).skip(1).anyMatch(candidate -> isNotDistinct(first, candidate));
             case COMPARE -> (long) Integer.signum(SqlValues.compareValues(first, second));
             case ROW_KEY -> encodeRow(arguments);
+            case DOUBLE_TO_BITS -> Double.doubleToRawLongBits((Double) first);
+            case BITS_TO_DOUBLE -> Double.longBitsToDouble((Long) first);
             case CAST -> Casts.castValue(first, type);
             case EXACT_CAST -> NumericFunctions.castWithoutRounding(first, type);
             case CHECKED_CAST -> NumericFunctions.castWithSignificantDigits((Double) first, type);
+            case STICKY_CAST -> NumericFunctions.castWithStickyDigit(first, type);
             case ADD, SUBTRACT, MULTIPLY, DIVIDE, REMAINDER ->
                 NumericFunctions.computeArithmetic(function, first, second, type);
             case CHECKED_DIVIDE -> NumericFunctions.computeCheckedQuotient(first, second, type);
+            case STICKY_DIVIDE -> NumericFunctions.computeStickyQuotient(first, second, type);
             case NEGATE -> NumericFunctions.negateNumber(first, type);
             case ABS -> NumericFunctions.computeAbsoluteValue(first, type);
             case SIGN -> NumericFunctions.computeSign(first, type);
@@ -166,8 +172,12 @@ public final class ScalarFunctions {
     private static String encodeRow(@Nullable Object[] values) {
         StringBuilder key = new StringBuilder();
         for (Object value : values) {
-            // Adding 0.0 turns -0.0 into 0.0.
-            String text = String.valueOf(value instanceof Double number ? (Object) (number + 0.0) : value);
+            String text = switch (value) {
+                // Adding 0.0 turns -0.0 into 0.0.
+                case Double number -> Double.toString(number + 0.0);
+                case BigDecimal number -> number.stripTrailingZeros().toPlainString();
+                case null, default -> String.valueOf(value);
+            };
             key.append(text.length()).append(':').append(text);
         }
         return key.toString();

@@ -259,8 +259,10 @@ public final class Casts {
     }
 
     private static Instant castToTimestamp(Object value, ColumnType type) {
-        return (value instanceof Temporal ? SqlValues.toInstant(value) : parseTimestamp(value, type))
-                .truncatedTo(ChronoUnit.MICROS);
+        Instant time = value instanceof Temporal ? SqlValues.toInstant(value) : parseTimestamp(value, type);
+        // PostgreSQL rounds the fraction of a second as a double, half to even.
+        return time.truncatedTo(ChronoUnit.SECONDS)
+                .plus((long) Math.rint(time.getNano() / 1e9 * 1e6), ChronoUnit.MICROS);
     }
 
     /** Keeps nanoseconds. */

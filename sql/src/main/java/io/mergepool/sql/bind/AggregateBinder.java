@@ -63,7 +63,9 @@ final class AggregateBinder {
                 ? Expression.TRUE
                 : bindArgument(
                         name, kind, order == null ? operands.getFirst() : expressions.bindOperand(order.expression()));
-        if (filter != null && Expressions.canFail(argument)) {
+        if (filter != null
+                && (Expressions.canFail(argument)
+                        || !context.subqueries.listPlaceholders(argument).isEmpty())) {
             context.countCopy(Operand.of(filter));
             argument = selectIf(filter, argument);
         }

@@ -10,10 +10,8 @@ import io.mergepool.query.expression.Expression.Constant;
 import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.query.expression.TimeField;
 import io.mergepool.query.value.Casts;
-import io.mergepool.query.value.SqlValues;
 import io.mergepool.sql.relation.Calls;
 import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -23,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class ArithmeticBinder {
     private static final String DESCRIPTION = "Arithmetic";
     private static final Pattern DATE_PREFIX = Pattern.compile("\\s*\\d{4}-");
-    private static final int MAX_RECIPROCAL_SCALE = 6;
 
     private final BindContext context;
     private final Coercions coercions;
@@ -68,6 +65,10 @@ final class ArithmeticBinder {
         } else if (right instanceof Operand.Interval && operation == ScalarFunction.MULTIPLY) {
             return bindArithmetic(operation, right, left);
         }
+        BigDecimal product = operation == ScalarFunction.MULTIPLY ? WideNumbers.findProduct(left, right) : null;
+        if (product != null) {
+            return new Operand.Untyped(product, Operand.NO_PARAMETER);
+        }
         List<Expression> sides = coercions.resolveTogether(
                 List.of(left, right),
                 ColumnType.DOUBLE,
@@ -95,7 +96,7 @@ final class ArithmeticBinder {
 
     private static boolean isUnboundParameter(Operand operand) {
         return operand instanceof Operand.Untyped untyped
-                && untyped.value() == null
+                && untyped.isUntypedNull()
                 && untyped.parameterIndex() != Operand.NO_PARAMETER;
     }
 
@@ -105,28 +106,11 @@ final class ArithmeticBinder {
         if (type.kind() != TypeKind.DECIMAL) {
             return Calls.createCall(operation, type, Calls.createCast(left, type), Calls.createCast(right, type));
         }
-        Constant reciprocal = operation == ScalarFunction.DIVIDE ? findReciprocal(right) : null;
-        return reciprocal != null
-                ? createArithmetic(ScalarFunction.MULTIPLY, left, reciprocal)
-                : Calls.createCall(
-                        operation == ScalarFunction.DIVIDE ? ScalarFunction.CHECKED_DIVIDE : operation,
-                        TypeRules.getDecimalResultType(operation, left, right),
-                        toDecimal(left),
-                        toDecimal(right));
-    }
-
-    /** Returns the exact reciprocal of a constant such as 2 or 100, with which a quotient needs few digits. */
-    private static @Nullable Constant findReciprocal(Expression divisor) {
-        if (!(divisor instanceof Constant constant)
-                || constant.value() == null
-                || SqlValues.compareValues(constant.value(), 0L) == 0) {
-            return null;
-        }
-        BigDecimal value = SqlValues.toDecimal(constant.value());
-        BigDecimal reciprocal = BigDecimal.ONE.divide(value, MAX_RECIPROCAL_SCALE, RoundingMode.DOWN);
-        boolean isExact = reciprocal.multiply(value).compareTo(BigDecimal.ONE) == 0
-                && reciprocal.precision() <= ColumnType.MAX_LONG_PRECISION;
-        return isExact ? TypeRules.createLiteral(reciprocal.stripTrailingZeros()) : null;
+        return Calls.createCall(
+                operation == ScalarFunction.DIVIDE ? ScalarFunction.CHECKED_DIVIDE : operation,
+                TypeRules.getDecimalResultType(operation, left, right),
+                toDecimal(left),
+                toDecimal(right));
     }
 
     static Expression toDecimal(Expression number) {
@@ -171,7 +155,7 @@ final class ArithmeticBinder {
                     ? Operand.of(coercions.castTo(untyped, timeType))
                     : Intervals.parseInterval(text);
         }
-        if (untyped.value() == null && (isNullATime || timeType.kind() == TypeKind.TIMESTAMP)) {
+        if (untyped.isUntypedNull() && (isNullATime || timeType.kind() == TypeKind.TIMESTAMP)) {
             return isNullATime ? Operand.of(coercions.castTo(untyped, timeType)) : Intervals.requireInterval(untyped);
         }
         return Operand.of(coercions.resolveOperand(untyped, ColumnType.BIGINT, Coercions.Usage.ASSIGNMENT));

@@ -23,6 +23,7 @@ import io.mergepool.sql.relation.ColumnAllocator;
 import io.mergepool.sql.relation.PlanningTimer;
 import io.mergepool.sql.relation.Relation;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -50,6 +51,7 @@ final class BindContext {
     private final Map<String, TableDefinition> tablesByName = new TreeMap<>(Identifiers.ORDER);
     private final Set<Long> scannedTableIds = new HashSet<>();
     private final BitSet untypedNullIds = new BitSet();
+    private final List<BitSet> resolvedNameCollectors = new ArrayList<>();
     private final Instant startTime;
     private final boolean hasBoundParameters;
     private @Nullable Object[] parameters = {};
@@ -79,6 +81,7 @@ final class BindContext {
                     .formatted(statement.parameterCount(), values.length));
         }
         parameters = values;
+        coercions.startExecution();
         hasSelectedNullTyping = false;
         nodeCount = 0;
         textLength = 0;
@@ -100,7 +103,21 @@ final class BindContext {
 
     Operand getParameter(int index) {
         hasReadParameter = true;
-        Object value = parameters[index];
+        return parameters[index] instanceof DeclaredParameter declared
+                ? bindDeclaredParameter(declared, index)
+                : bindLiteralParameter(parameters[index], index);
+    }
+
+    private Operand bindDeclaredParameter(DeclaredParameter parameter, int index) {
+        Object value = parameter.value();
+        return switch (parameter.kind()) {
+            case DOUBLE -> new Operand.Untyped(value, index, true);
+            case DECIMAL -> value == null ? Operand.of(TypeRules.NULL_DECIMAL) : bindLiteralParameter(value, index);
+            default -> Operand.of(new Constant(value, new ColumnType(parameter.kind(), 0, 0)));
+        };
+    }
+
+    private Operand bindLiteralParameter(@Nullable Object value, int index) {
         countText(value);
         return value == null
                         || value instanceof String
@@ -138,6 +155,20 @@ final class BindContext {
         return operand instanceof Operand.Typed(ColumnReference column) && untypedNullIds.get(column.index())
                 ? Operand.NULL
                 : operand;
+    }
+
+    /** Calls {@code binder}, and adds each column to which it resolves a name, also in a subquery, to {@code columnIds}. */
+    <T> T collectResolvedNames(BitSet columnIds, Supplier<T> binder) {
+        resolvedNameCollectors.add(columnIds);
+        T result = binder.get();
+        resolvedNameCollectors.removeLast();
+        return result;
+    }
+
+    void recordResolvedName(Operand operand) {
+        if (operand instanceof Operand.Typed(ColumnReference column)) {
+            resolvedNameCollectors.forEach(columnIds -> columnIds.set(column.index()));
+        }
     }
 
     Constant readStartTime() {

@@ -2,6 +2,7 @@ package io.mergepool.sql.bind;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.Column;
@@ -29,6 +30,7 @@ final class Coercions {
 
     private final Map<Integer, ColumnType> parameterTypes = new HashMap<>();
     private final Map<Integer, Integer> leftIndexesByRightIndex = new HashMap<>();
+    private final WideNumbers wideNumbers = new WideNumbers();
 
     /** How an untyped operand relates to the type beside it. */
     enum Usage {
@@ -40,6 +42,11 @@ final class Coercions {
         /** A summand, or an alternative as in CASE. */
         TERM,
         FACTOR
+    }
+
+    /** Starts binding the statement for one row of parameters. */
+    void startExecution() {
+        wideNumbers.forgetConversions();
     }
 
     /** Stock drivers convert a value to this type without any check, so it is the one that loses least. */
@@ -83,11 +90,19 @@ final class Coercions {
     Expression resolveOperand(Operand operand, ColumnType type, Usage usage) {
         return switch (operand) {
             case Operand.Typed typed -> typed.expression();
+            case Operand.Untyped(BigDecimal number, int _, boolean _)
+            when type.kind() == TypeKind.VARCHAR -> wideNumbers.convertNumber(number);
+            case Operand.Untyped untyped
+            when untyped.isDeclaredFloat() && untyped.value() == null ->
+                Casts.isExactNumeric(type) ? TypeRules.NULL_DECIMAL : new Constant(null, ColumnType.DOUBLE);
             case Operand.Untyped untyped
             when untyped.parameterIndex() == Operand.NO_PARAMETER -> readValue(untyped.value(), type, usage);
             case Operand.Untyped parameter -> {
                 parameterTypes.putIfAbsent(parameter.parameterIndex(), widenParameterType(type, usage));
                 try {
+                    if (!parameter.isDeclaredFloat()) {
+                        checkNotRoundedInteger(parameter.value(), type, usage);
+                    }
                     yield readValue(parameter.value(), type, usage);
                 } catch (MergepoolException error) {
                     throw SqlErrors.addLocation("Parameter " + (parameter.parameterIndex() + 1), error);
@@ -111,7 +126,7 @@ final class Coercions {
         }
         if (value instanceof Double number) {
             return Casts.isExactNumeric(type) && Double.isFinite(number)
-                    ? readDouble(number, type, usage)
+                    ? readDouble(number)
                     : TypeRules.createLiteral(number);
         }
         if (value instanceof BigDecimal number) {
@@ -151,14 +166,20 @@ final class Coercions {
         return TypeRules.createLiteral(midpoint);
     }
 
-    private static Constant readDouble(double number, ColumnType type, Usage usage) {
-        if ((usage == Usage.TERM || usage == Usage.FACTOR)
+    /** A driver may have converted an integer to the DOUBLE that was announced for the parameter. */
+    private static void checkNotRoundedInteger(@Nullable Object value, ColumnType type, Usage usage) {
+        double number = value instanceof Double || value instanceof Float ? ((Number) value).doubleValue() : 0;
+        if (Casts.isExactNumeric(type)
+                && (usage == Usage.TERM || usage == Usage.FACTOR)
                 && Math.abs(number) >= 0x1p53
                 && Math.abs(number) <= 0x1p63) {
             throw createInvalidArgument(
                     "%s beside a %s may be an integer that was rounded to DOUBLE; write CAST(? AS BIGINT) or CAST(? AS DOUBLE)"
                             .formatted(Casts.formatValue(number), type));
         }
+    }
+
+    private static Constant readDouble(double number) {
         BigDecimal decimal = SqlValues.toDecimal(number).stripTrailingZeros();
         return TypeRules.createLiteral(SqlValues.isOversized(decimal) ? number : decimal);
     }
@@ -169,14 +190,14 @@ final class Coercions {
         ColumnType type = defaultType;
         for (Operand operand : operands) {
             if (operand instanceof Operand.Untyped untyped) {
-                type = untyped.value() instanceof Double || untyped.value() instanceof Float ? ColumnType.DOUBLE : type;
+                type = untyped.isFloat() ? ColumnType.DOUBLE : type;
             } else {
                 expressions.add(resolveOperand(operand));
             }
         }
         if (expressions.size() < operands.size()) {
             if (expressions.isEmpty()) {
-                operands.forEach(Coercions::checkNotOversized);
+                operands.forEach(this::checkNotOversized);
             }
             type = expressions.isEmpty() ? type : TypeRules.getCommonType(expressions, description);
             expressions.clear();
@@ -184,11 +205,18 @@ final class Coercions {
                 expressions.add(resolveOperand(operand, type, usage));
             }
         }
+        if (usage != Usage.COMPARISON || expressions.stream().noneMatch(WideNumbers::isHeldByDouble)) {
+            wideNumbers.checkNotMixed(Lists.transform(expressions, Expression::type));
+        }
         return expressions;
     }
 
     /** Converts alternatives, such as the results of a CASE, to their common type. */
     List<Expression> unifyOperands(List<Operand> operands, String description) {
+        List<Expression> doubles = wideNumbers.tryConvertAlternatives(operands);
+        if (doubles != null) {
+            return doubles;
+        }
         List<Expression> expressions = resolveTogether(operands, ColumnType.VARCHAR, Usage.TERM, description);
         ColumnType type = TypeRules.getCommonType(expressions, description);
         return expressions.stream()
@@ -212,10 +240,10 @@ final class Coercions {
         return Calls.createCast(expression, type);
     }
 
-    /** Keeps a number from becoming a DOUBLE where nothing asks for that type. */
-    private static void checkNotOversized(Operand operand) {
+    /** Keeps a number from being rounded to a DOUBLE where nothing asks for that type. */
+    private void checkNotOversized(Operand operand) {
         if (operand instanceof Operand.Untyped untyped && untyped.value() instanceof BigDecimal number) {
-            throw TypeRules.createOversizedError(number);
+            wideNumbers.convertNumber(number);
         }
     }
 
@@ -248,6 +276,9 @@ final class Coercions {
     Expression castTo(Operand operand, ColumnType type) {
         Expression expression = resolveOperand(operand, type, Usage.ASSIGNMENT);
         ColumnType source = expression.type();
+        if (type.kind() != TypeKind.DOUBLE) {
+            wideNumbers.checkNotMixed(List.of(source, type));
+        }
         if (Casts.isTemporal(source) != Casts.isTemporal(type)
                 && source.kind() != TypeKind.VARCHAR
                 && type.kind() != TypeKind.VARCHAR) {
@@ -272,6 +303,7 @@ final class Coercions {
             expression = readValue(constant.value(), ColumnType.DEFAULT_DECIMAL, Usage.EXACT_ASSIGNMENT);
         }
         ColumnType type = expression.type();
+        wideNumbers.checkNotMixed(List.of(type, ColumnType.DEFAULT_DECIMAL));
         return switch (type.kind()) {
             case DECIMAL -> expression;
             case INT, BIGINT ->
@@ -295,6 +327,7 @@ final class Coercions {
             return new Call(ScalarFunction.CHECKED_DIVIDE, quotient, type);
         }
         ColumnType source = expression.type();
+        wideNumbers.checkNotMixed(List.of(source, type));
         boolean mayRound =
                 source.kind() == TypeKind.VARCHAR || source.kind() == TypeKind.DOUBLE || source.scale() > type.scale();
         return mayRound

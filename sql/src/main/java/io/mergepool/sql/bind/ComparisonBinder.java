@@ -72,15 +72,13 @@ final class ComparisonBinder {
                         .allMatch(side -> TypeRules.countIntegerDigits(side) <= Casts.countIntegerDigits(type))) {
             return Calls.createPredicate(comparison, Calls.createCast(first, type), Calls.createCast(second, type));
         }
-        if (comparison == ScalarFunction.IS_NOT_DISTINCT) {
-            Expression areNull = Calls.createPredicate(
-                    ScalarFunction.AND,
-                    Calls.createPredicate(ScalarFunction.IS_NULL, first),
-                    Calls.createPredicate(ScalarFunction.IS_NULL, second));
+        // No DECIMAL holds both sides. Their keys can be hashed for a join, and a scan can use COMPARE with a constant.
+        if (comparison == ScalarFunction.IS_NOT_DISTINCT
+                || (comparison == ScalarFunction.EQUAL && sides.stream().noneMatch(Constant.class::isInstance))) {
             return Calls.createPredicate(
-                    ScalarFunction.COALESCE,
-                    bindComparison(ScalarFunction.EQUAL, context.countCopy(left), context.countCopy(right)),
-                    areNull);
+                    comparison,
+                    Calls.createCall(ScalarFunction.ROW_KEY, ColumnType.VARCHAR, first),
+                    Calls.createCall(ScalarFunction.ROW_KEY, ColumnType.VARCHAR, second));
         }
         boolean isCommuted = first instanceof Constant;
         Expression order =

@@ -5,7 +5,6 @@ import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 import com.google.common.collect.Lists;
 import io.mergepool.common.ErrorReason;
 import io.mergepool.common.Identifiers;
-import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.expression.Expression;
@@ -14,7 +13,6 @@ import io.mergepool.query.expression.Expression.ColumnReference;
 import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.query.expression.TimeField;
 import io.mergepool.query.plan.AggregateCall;
-import io.mergepool.query.value.Casts;
 import io.mergepool.query.value.SqlErrors;
 import io.mergepool.query.value.SqlValues;
 import io.mergepool.sql.parse.ExpressionSyntax;
@@ -23,6 +21,7 @@ import io.mergepool.sql.relation.Calls;
 import io.mergepool.sql.relation.Relation;
 import io.mergepool.sql.relation.Relations;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -46,8 +45,6 @@ final class ExpressionBinder {
     private final IdentityHashMap<ExpressionSyntax, Operand> operandsBySyntax = new IdentityHashMap<>(1);
 
     private int nodeDepth;
-    /** Whether the next node is a part of the arithmetic whose result is assigned to an exact column. */
-    private boolean isExactValue;
 
     ExpressionBinder(BindContext context, Scope scope) {
         this(context, scope, false);
@@ -76,30 +73,13 @@ final class ExpressionBinder {
         return operands;
     }
 
-    /** A literal with an exponent is compared exactly with an exact number. */
-    private List<Operand> bindOperands(ExpressionSyntax.Operation operation) {
-        List<Operand> operands = bindOperands(operation.operands());
-        ScalarFunction operator = operation.operator();
-        if ((operator.isComparison() || operator == ScalarFunction.IN || operator == ScalarFunction.IS_NOT_DISTINCT)
-                && operands.stream().anyMatch(Operand::isExactNumeric)) {
-            for (int index = 0; index < operands.size(); index++) {
-                if (operation.operands().get(index) instanceof ExpressionSyntax.Literal literal
-                        && literal.value() instanceof Double) {
-                    operands.set(index, convertNode(ExponentLiterals.convertLiteral(literal)));
-                }
-            }
-        }
-        return operands;
-    }
-
     Operand bindOperand(ExpressionSyntax syntax) {
         return context.bindNested(() -> bindNode(syntax));
     }
 
     /** Binds a value for a column. Its literals do not count toward the limit on nodes, for the sake of large INSERTs. */
-    Operand bindAssignedValue(ExpressionSyntax syntax, Column column) {
-        isExactValue = Casts.isExactNumeric(column.type());
-        Operand value = switch (syntax) {
+    Operand bindAssignedValue(ExpressionSyntax syntax) {
+        return switch (syntax) {
             case ExpressionSyntax.ColumnName name
             when name.parts().size() == 1
                     && Identifiers.isSameName(name.parts().getFirst(), "DEFAULT")
@@ -109,16 +89,11 @@ final class ExpressionBinder {
                 bindCast(bindNode(cast.operand()), cast.type());
             default -> bindNode(syntax);
         };
-        isExactValue = false;
-        return value;
     }
 
     private Operand bindNode(ExpressionSyntax syntax) {
         nodeDepth++;
-        boolean isExactNode = isExactValue;
-        isExactValue = isExactNode && ExponentLiterals.preservesExactness(syntax);
-        Operand operand = convertNode(isExactNode ? ExponentLiterals.convertLiteral(syntax) : syntax);
-        isExactValue = isExactNode;
+        Operand operand = convertNode(syntax);
         if (--nodeDepth == 0 && !operandsBySyntax.isEmpty()) {
             operandsBySyntax.clear();
         }
@@ -147,19 +122,15 @@ final class ExpressionBinder {
             case ExpressionSyntax.ColumnName name -> bindName(name);
             case ExpressionSyntax.Wildcard _ ->
                 throw createInvalidArgument("'*' can only be a whole item of a select list");
-            case ExpressionSyntax.Operation operation -> bindOperation(operation.operator(), bindOperands(operation));
+            case ExpressionSyntax.Operation operation ->
+                bindOperation(operation.operator(), bindOperands(operation.operands()));
             case ExpressionSyntax.RowConstructor row -> new Operand.Row(bindOperands(row.elements()));
             case ExpressionSyntax.Cast cast
             when cast.operand() instanceof ExpressionSyntax.Operation division
                     && division.operator() == ScalarFunction.DIVIDE ->
                 bindQuotientCast(bindOperands(division.operands()), cast.type());
             case ExpressionSyntax.Cast(ExpressionSyntax operand, ColumnType type) ->
-                bindCast(
-                        bindOperand(
-                                type == null || Casts.isExactNumeric(type)
-                                        ? ExponentLiterals.convertLiteral(operand)
-                                        : operand),
-                        type);
+                bindCast(bindOperand(operand), type);
             case ExpressionSyntax.Interval interval -> bindInterval(bindOperand(interval.amount()), interval.unit());
             case ExpressionSyntax.FunctionCall call
             when call.window() != null || AggregateBinder.isAggregate(call.name()) ->
@@ -183,6 +154,7 @@ final class ExpressionBinder {
                                     SqlErrors.quoteValue(String.join(".", name.parts())),
                                     context.statement.describePosition(name.position())));
         }
+        context.recordResolvedName(operand);
         return context.countCopy(context.restoreUntypedNull(operand));
     }
 
@@ -289,14 +261,19 @@ final class ExpressionBinder {
             return Operand.of(new WindowBinder(context, scope).bindCall(call, call.window()));
         }
         if (AggregateBinder.isAggregate(call.name())) {
-            Aggregation.BoundAggregate aggregate =
-                    new AggregateBinder(context, new ExpressionBinder(context, scope, true)).bindAggregate(call);
-            return Operand.of(findAggregation(aggregate.getInputs()).addAggregate(aggregate, context.allocator));
+            BitSet namedIds = new BitSet();
+            Aggregation.BoundAggregate aggregate = context.collectResolvedNames(
+                    namedIds,
+                    () -> new AggregateBinder(context, new ExpressionBinder(context, scope, true)).bindAggregate(call));
+            return Operand.of(
+                    findAggregation(aggregate.getInputs(), namedIds).addAggregate(aggregate, context.allocator));
         }
         FunctionBinder.checkNoAggregateClauses(call);
         if (call.name().equals("grouping")) {
-            List<Expression> keys =
-                    call.arguments().stream().map(this::bindValue).toList();
+            BitSet namedIds = new BitSet();
+            List<Expression> keys = context.collectResolvedNames(
+                    namedIds,
+                    () -> call.arguments().stream().map(this::bindValue).toList());
             FunctionBinder.checkArgumentCount(call.name(), keys, 1, MAX_GROUPING_ARGUMENT_COUNT);
             List<Aggregation.GroupingArgument> arguments = IntStream.range(0, keys.size())
                     .mapToObj(index -> new Aggregation.GroupingArgument(
@@ -304,15 +281,18 @@ final class ExpressionBinder {
                             call.arguments().get(index) instanceof ExpressionSyntax.ColumnName name
                                     && scope.isOutputName(name.parts(), keys.get(index))))
                     .toList();
-            return Operand.of(findAggregation(keys).addGrouping(arguments, context.allocator));
+            return Operand.of(findAggregation(keys, namedIds).addGrouping(arguments, context.allocator));
         }
         List<Operand> arguments = bindOperands(call.arguments());
         Expression result = new FunctionBinder(context, call.name(), arguments).bindFunction();
         return CHOICE_FUNCTIONS.contains(call.name()) ? keepUntypedNull(result, arguments) : Operand.of(result);
     }
 
-    private Aggregation findAggregation(List<Expression> inputs) {
-        Scope owner = scope.findAggregateOwner(context.subqueries.collectInputIds(inputs));
+    /** @param namedIds the columns that the arguments name; {@code inputs} lacks those that became an untyped NULL */
+    private Aggregation findAggregation(List<Expression> inputs, BitSet namedIds) {
+        BitSet columnIds = context.subqueries.collectInputIds(inputs);
+        columnIds.or(namedIds);
+        Scope owner = scope.findAggregateOwner(columnIds);
         if (!owner.getClause().allowsAggregates()) {
             throw createInvalidArgument("An aggregate in %s is not allowed"
                     .formatted(owner.getClause().getName()));

@@ -199,10 +199,7 @@ final class InsertBinder {
 
     private List<Operand> bindValues(List<ExpressionSyntax> cells, long rowNumber) {
         checkValueCount(() -> "Row " + rowNumber + " of VALUES", cells.size());
-        return IntStream.range(0, cells.size())
-                .mapToObj(index -> expressions.bindAssignedValue(
-                        cells.get(index), table.schema().columns().get(columnIndexes.get(index))))
-                .toList();
+        return cells.stream().map(expressions::bindAssignedValue).toList();
     }
 
     /** Returns one plan, so that all subqueries share their snapshots, which keeps the order of {@code rows}. */

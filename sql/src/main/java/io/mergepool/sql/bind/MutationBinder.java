@@ -177,7 +177,7 @@ final class MutationBinder {
         Map<Integer, Expression> assignments = new TreeMap<>();
         for (int columnIndex : columnIndexes) {
             Column column = table.schema().columns().get(columnIndex);
-            Operand value = expressions.bindAssignedValue(syntax.values().get(assignments.size()), column);
+            Operand value = expressions.bindAssignedValue(syntax.values().get(assignments.size()));
             // Simplifying could remove a subquery that another row of parameters needs.
             assignments.put(
                     columnIndex,

@@ -17,8 +17,17 @@ sealed interface Operand {
      * A value whose type follows from its use.
      *
      * @param value null, a String, the Double or Float of a parameter, or a BigDecimal that no DECIMAL type holds
+     * @param isDeclaredFloat whether it is a parameter that is declared as floating-point, and so is typed as one even if NULL
      */
-    record Untyped(@Nullable Object value, int parameterIndex) implements Operand {}
+    record Untyped(@Nullable Object value, int parameterIndex, boolean isDeclaredFloat) implements Operand {
+        Untyped(@Nullable Object value, int parameterIndex) {
+            this(value, parameterIndex, false);
+        }
+
+        boolean isFloat() {
+            return isDeclaredFloat || value instanceof Double || value instanceof Float;
+        }
+    }
 
     /**
      * Three BIGINTs. No column can hold an interval.
@@ -43,7 +52,7 @@ sealed interface Operand {
 
     /** An unbound parameter is one too. */
     default boolean isUntypedNull() {
-        return this instanceof Untyped untyped && untyped.value() == null;
+        return this instanceof Untyped untyped && untyped.value() == null && !untyped.isDeclaredFloat();
     }
 
     default @Nullable ColumnType findType() {

@@ -32,7 +32,7 @@ record PartitionBinder(BindContext context) {
                         "Table %s is not partitioned by %s; use DELETE".formatted(table.name(), drop.columnName())));
         Operand operand = new ExpressionBinder(
                         context, new Scope(null, NamedQueries.NONE, List.of(), Scope.Clause.VALUES))
-                .bindAssignedValue(drop.value(), column);
+                .bindAssignedValue(drop.value());
         if (!context.subqueries.isEmpty()) {
             throw createUnsupported("A subquery in DROP PARTITION");
         }

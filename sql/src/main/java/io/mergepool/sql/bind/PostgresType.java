@@ -4,8 +4,10 @@ import static io.mergepool.query.value.SqlErrors.createUnsupported;
 
 import com.google.common.collect.Maps;
 import io.mergepool.format.ColumnType;
+import io.mergepool.protocol.TypeKind;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The built-in types that parameters and results can have, with their entries in pg_type. */
 public enum PostgresType {
@@ -63,6 +65,20 @@ public enum PostgresType {
             case DATE -> DATE;
             case TIMESTAMP -> TIMESTAMPTZ;
             default -> TEXT;
+        };
+    }
+
+    /** Returns {@code value} as a parameter that is declared with this type. The planner reads any text by its context. */
+    public @Nullable Object declareParameter(@Nullable Object value) {
+        return switch (this) {
+            case BOOL -> new DeclaredParameter(TypeKind.BOOLEAN, value);
+            case INT2, INT4 -> new DeclaredParameter(TypeKind.INT, value);
+            case INT8, OID -> new DeclaredParameter(TypeKind.BIGINT, value);
+            case FLOAT4, FLOAT8 -> new DeclaredParameter(TypeKind.DOUBLE, value);
+            case NUMERIC -> new DeclaredParameter(TypeKind.DECIMAL, value);
+            case DATE -> new DeclaredParameter(TypeKind.DATE, value);
+            case TIMESTAMP, TIMESTAMPTZ -> new DeclaredParameter(TypeKind.TIMESTAMP, value);
+            default -> value;
         };
     }
 

@@ -21,6 +21,7 @@ import io.mergepool.sql.plan.PlanFormatter;
 import io.mergepool.sql.plan.StatementPlan;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -51,13 +52,16 @@ public final class StatementPlanner {
     /**
      * Binds a statement to find the types of its parameters and its result.
      *
-     * @param parameters null if they are not bound yet
+     * @param parameters null if they are not bound yet. A row with a {@link DeclaredParameter} also counts as unbound, and
+     *     gives only types
      */
     public static Description describeStatement(
             ParsedStatement statement, Catalog catalog, @Nullable Object @Nullable [] parameters) {
         // A constant that is computed from now() may fail for any other time.
         Instant startTime = Instant.now().truncatedTo(ChronoUnit.MICROS);
-        if (parameters != null || statement.parameterCount() == 0) {
+        boolean isBound =
+                parameters != null && Arrays.stream(parameters).noneMatch(DeclaredParameter.class::isInstance);
+        if (isBound || statement.parameterCount() == 0) {
             return describeStatement(
                     new BindContext(statement, catalog, startTime, parameters != null),
                     parameters == null ? new Object[0] : parameters);
@@ -67,7 +71,8 @@ public final class StatementPlanner {
             BindContext context = new BindContext(statement, catalog, startTime, false);
             typing.accept(context);
             try {
-                return describeStatement(context, new Object[statement.parameterCount()]);
+                return describeStatement(
+                        context, parameters == null ? new Object[statement.parameterCount()] : parameters);
             } catch (MergepoolException error) {
                 if (error.getCode() != ErrorCode.INVALID_ARGUMENT) {
                     throw error;

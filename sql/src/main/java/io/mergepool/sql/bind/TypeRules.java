@@ -2,7 +2,6 @@ package io.mergepool.sql.bind;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
-import com.google.common.primitives.Ints;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.ColumnType;
 import io.mergepool.protocol.TypeKind;
@@ -13,14 +12,17 @@ import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.query.value.Casts;
 import io.mergepool.query.value.SqlErrors;
 import io.mergepool.query.value.SqlValues;
+import io.mergepool.sql.relation.Calls;
+import io.mergepool.sql.relation.Reciprocals;
 import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 
 /** The types of literals and results. Where 38 digits cannot hold both parts of a DECIMAL, it keeps its fraction. */
 final class TypeRules {
+    static final Constant NULL_DECIMAL = new Constant(null, ColumnType.createDecimal(1, 0));
+
     /** The digits that a quotient has after those of its dividend, if there is room. */
     private static final int QUOTIENT_EXTRA_SCALE = 16;
 
@@ -57,10 +59,8 @@ final class TypeRules {
             if (SqlValues.isOversized(decimal)) {
                 throw createOversizedError(decimal);
             }
-            BigDecimal digits =
-                    SqlValues.countDigits(decimal) > ColumnType.MAX_PRECISION ? decimal.stripTrailingZeros() : decimal;
-            BigDecimal plain = digits.setScale(Math.max(0, digits.scale()), RoundingMode.UNNECESSARY);
-            return new Constant(plain, ColumnType.createDecimal((int) SqlValues.countDigits(plain), plain.scale()));
+            return Calls.createDecimal(
+                    SqlValues.countDigits(decimal) > ColumnType.MAX_PRECISION ? decimal.stripTrailingZeros() : decimal);
         }
         return new Constant(
                 value,
@@ -91,15 +91,26 @@ final class TypeRules {
         if (type.kind() != TypeKind.DECIMAL) {
             return type;
         }
-        return createDecimal(
+        return createFittingDecimal(
                 expressions.stream()
                         .mapToInt(TypeRules::countIntegerDigits)
+                        .max()
+                        .orElseThrow(),
+                expressions.stream()
+                        .mapToInt(TypeRules::getSignificantScale)
                         .max()
                         .orElseThrow(),
                 expressions.stream()
                         .mapToInt(expression -> expression.type().scale())
                         .max()
                         .orElseThrow());
+    }
+
+    /** Returns the scale of an exact number, without the zeros at the end of a constant. */
+    private static int getSignificantScale(Expression number) {
+        return number instanceof Constant constant && constant.value() instanceof BigDecimal value
+                ? Math.max(0, value.stripTrailingZeros().scale())
+                : number.type().scale();
     }
 
     static int countIntegerDigits(Expression expression) {
@@ -113,36 +124,52 @@ final class TypeRules {
     static ColumnType getDecimalResultType(ScalarFunction operation, Expression left, Expression right) {
         int leftDigits = countIntegerDigits(left);
         int rightDigits = countIntegerDigits(right);
-        int leftScale = left.type().scale();
-        int rightScale = right.type().scale();
+        int leftScale = getSignificantScale(left);
+        int rightScale = getSignificantScale(right);
         int largerScale = Math.max(leftScale, rightScale);
+        int largerDeclaredScale = Math.max(left.type().scale(), right.type().scale());
         return switch (operation) {
-            case MULTIPLY -> {
-                int maxScale = Ints.max(
-                        ColumnType.MAX_PRECISION - leftDigits - rightDigits, MIN_ROUNDED_PRODUCT_SCALE, largerScale);
-                yield createDecimal(leftDigits + rightDigits, Math.min(leftScale + rightScale, maxScale));
-            }
-            case DIVIDE -> {
-                int leadingZeroCount = Math.max(0, getMagnitude(right) - 1);
-                int integerDigits = Math.max(1, leftDigits + (leadingZeroCount > 0 ? -leadingZeroCount : rightScale));
-                int knownDigits = countKnownQuotientDigits(left, right);
-                int reservedDigits = Math.max(Math.min(integerDigits, QUOTIENT_INTEGER_DIGITS), knownDigits);
-                yield createDecimal(
-                        integerDigits,
-                        Math.clamp(
-                                ColumnType.MAX_PRECISION - reservedDigits,
-                                leftScale,
-                                leftScale
-                                        + QUOTIENT_EXTRA_SCALE
-                                        + Math.max(
-                                                0,
-                                                left instanceof Constant
-                                                        ? -knownDigits
-                                                        : leadingZeroCount - QUOTIENT_SPARE_DIGITS)));
-            }
-            case REMAINDER -> createDecimal(Math.min(leftDigits, rightDigits), largerScale);
-            default -> createDecimal(Math.max(leftDigits, rightDigits) + 1, largerScale);
+            case MULTIPLY ->
+                createFittingDecimal(
+                        leftDigits + rightDigits,
+                        Math.min(leftScale + rightScale, Math.max(MIN_ROUNDED_PRODUCT_SCALE, largerScale)),
+                        left.type().scale() + right.type().scale());
+            case DIVIDE -> getQuotientType(left, right);
+            case REMAINDER -> createFittingDecimal(Math.min(leftDigits, rightDigits), largerScale, largerDeclaredScale);
+            default -> createFittingDecimal(Math.max(leftDigits, rightDigits) + 1, largerScale, largerDeclaredScale);
         };
+    }
+
+    /** A quotient has the type of the product with the divisor's reciprocal, if that is exact and has no smaller range. */
+    private static ColumnType getQuotientType(Expression dividend, Expression divisor) {
+        ColumnType roundedType = getRoundedQuotientType(dividend, divisor);
+        Constant reciprocal = Reciprocals.findReciprocal(divisor);
+        if (reciprocal == null) {
+            return roundedType;
+        }
+        ColumnType productType = getDecimalResultType(ScalarFunction.MULTIPLY, dividend, reciprocal);
+        boolean isExact = productType.scale()
+                >= getSignificantScale(dividend) + reciprocal.type().scale();
+        boolean hasRange = productType.precision() < ColumnType.MAX_PRECISION
+                || Casts.countIntegerDigits(productType) >= Casts.countIntegerDigits(roundedType);
+        return isExact && hasRange ? productType : roundedType;
+    }
+
+    private static ColumnType getRoundedQuotientType(Expression dividend, Expression divisor) {
+        int leadingZeroCount = Math.max(0, getMagnitude(divisor) - 1);
+        int integerDigits = Math.max(
+                1,
+                countIntegerDigits(dividend)
+                        + (leadingZeroCount > 0 ? -leadingZeroCount : getSignificantScale(divisor)));
+        int knownDigits = countKnownQuotientDigits(dividend, divisor);
+        int reservedDigits = Math.max(Math.min(integerDigits, QUOTIENT_INTEGER_DIGITS), knownDigits);
+        int leadingScale = dividend instanceof Constant ? -knownDigits : leadingZeroCount - QUOTIENT_SPARE_DIGITS;
+        return createDecimal(
+                integerDigits,
+                Math.clamp(
+                        ColumnType.MAX_PRECISION - reservedDigits,
+                        getSignificantScale(dividend),
+                        dividend.type().scale() + QUOTIENT_EXTRA_SCALE + Math.max(0, leadingScale)));
     }
 
     /**
@@ -187,6 +214,12 @@ final class TypeRules {
 
     private static int getNumericRank(ColumnType type) {
         return NUMERIC_KINDS.indexOf(type.kind());
+    }
+
+    /** Returns the largest scale from {@code minScale} to {@code maxScale} that leaves up to 20 of {@code integerDigits}. */
+    private static ColumnType createFittingDecimal(int integerDigits, int minScale, int maxScale) {
+        int spareDigits = ColumnType.MAX_PRECISION - Math.min(integerDigits, QUOTIENT_INTEGER_DIGITS);
+        return createDecimal(integerDigits, Math.clamp(spareDigits, minScale, maxScale));
     }
 
     private static ColumnType createDecimal(int integerDigits, int scale) {

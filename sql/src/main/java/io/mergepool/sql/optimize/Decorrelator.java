@@ -123,9 +123,9 @@ public final class Decorrelator {
         List<ColumnReference> outerColumns = Relations.findOuterColumns(subquery).stream()
                 .filter(column -> outerIds.get(column.index()))
                 .toList();
-        DomainPushdown.Expanded expanded =
-                domainSource.createPushdown(allocator, outerColumns).expandRelation(subquery);
-        return new JoinInput(expanded.relation(), Relations.matchColumns(outerColumns, expanded.domainColumns()));
+        DomainPushdown pushdown = domainSource.createPushdown(allocator, outerColumns);
+        DomainPushdown.Expanded expanded = pushdown.expandRelation(subquery);
+        return new JoinInput(expanded.relation(), pushdown.matchOuterRow(expanded));
     }
 
     private boolean isCorrelated(Relation relation) {

@@ -28,6 +28,10 @@ final class DomainPushdown {
     private final ColumnAllocator allocator;
     private final Relation outerRelation;
     private final List<ColumnReference> outerColumns;
+
+    /** The value of each outer column in the domain. A DOUBLE is there as its bits, because -0.0 and 0.0 are not distinct. */
+    private final List<Expression> outerKeys;
+
     private final Map<Integer, Expanded> expansionsBySharedId;
 
     /** The rows of a subquery for each value of the domain, which is in {@code domainColumns}. */
@@ -43,6 +47,16 @@ final class DomainPushdown {
         this.allocator = allocator;
         this.outerRelation = outerRelation;
         this.outerColumns = outerColumns;
+        this.outerKeys = outerColumns.stream()
+                .map(column -> column.type().equals(ColumnType.DOUBLE)
+                        ? Calls.createCall(ScalarFunction.DOUBLE_TO_BITS, ColumnType.BIGINT, column)
+                        : column)
+                .toList();
+    }
+
+    /** Returns the conjuncts that select the rows of {@code expanded} for one outer row. */
+    List<Expression> matchOuterRow(Expanded expanded) {
+        return Relations.matchColumns(outerKeys, expanded.domainColumns());
     }
 
     Expanded expandRelation(Relation relation) {
@@ -156,11 +170,11 @@ final class DomainPushdown {
         if (join.kind() != JoinKind.FULL) {
             return new Expanded(joined, left.domainColumns());
         }
-        List<ColumnReference> domainColumns = allocator.createColumns(outerColumns);
+        List<ColumnReference> domainColumns = allocator.createColumns(outerKeys);
         List<Expression> values = IntStream.range(0, outerColumns.size())
                 .mapToObj(index -> Calls.createCall(
                         ScalarFunction.COALESCE,
-                        outerColumns.get(index).type(),
+                        outerKeys.get(index).type(),
                         left.domainColumns().get(index),
                         right.domainColumns().get(index)))
                 .toList();
@@ -178,7 +192,7 @@ final class DomainPushdown {
                     input.domainColumns());
             expansionsBySharedId.put(shared.sharedId(), expansion);
         }
-        List<ColumnReference> domainColumns = allocator.createColumns(outerColumns);
+        List<ColumnReference> domainColumns = allocator.createColumns(outerKeys);
         return new Expanded(
                 Relations.renameColumns(
                         expansion.relation(),
@@ -195,20 +209,27 @@ final class DomainPushdown {
             inputs.add(input.relation());
             inputColumns.add(Relations.concatenateLists(union.inputColumns().get(index), input.domainColumns()));
         }
-        List<ColumnReference> domainColumns = allocator.createColumns(outerColumns);
+        List<ColumnReference> domainColumns = allocator.createColumns(outerKeys);
         return new Expanded(
                 new Relation.Union(inputs, inputColumns, Relations.concatenateLists(union.columns(), domainColumns)),
                 domainColumns);
     }
 
     private Expanded createDomain() {
-        List<ColumnReference> domainColumns = allocator.createColumns(outerColumns);
-        Relation renamed = new Relation.Compute(outerRelation, List.copyOf(outerColumns), domainColumns);
+        List<ColumnReference> domainColumns = allocator.createColumns(outerKeys);
+        Relation renamed = new Relation.Compute(outerRelation, outerKeys, domainColumns);
         return new Expanded(Relations.createDistinct(renamed, domainColumns), domainColumns);
     }
 
     private List<Expression> replaceOuterColumns(List<Expression> expressions, Expanded input) {
-        return new Substitution(outerColumns, input.domainColumns()).applyToAll(expressions);
+        List<Expression> values = new ArrayList<>(input.domainColumns());
+        for (int index = 0; index < values.size(); index++) {
+            if (outerColumns.get(index).type().equals(ColumnType.DOUBLE)) {
+                values.set(
+                        index, Calls.createCall(ScalarFunction.BITS_TO_DOUBLE, ColumnType.DOUBLE, values.get(index)));
+            }
+        }
+        return new Substitution(outerColumns, values).applyToAll(expressions);
     }
 
     private boolean isCorrelated(Relation relation) {

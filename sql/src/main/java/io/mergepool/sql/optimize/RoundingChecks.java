@@ -9,70 +9,129 @@ import io.mergepool.query.value.Casts;
 import io.mergepool.query.value.SqlValues;
 import io.mergepool.sql.relation.Calls;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.List;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** Removes the check of a CHECKED_DIVIDE, CHECKED_CAST or EXACT_CAST whose user does not need the digits that it would lose. */
+/**
+ * Removes the check of a CHECKED_DIVIDE, CHECKED_CAST or EXACT_CAST whose user does not need the digits that it would lose. A
+ * row that passes the check keeps its value. Any other gets a sticky last digit, which keeps it on the exact value's side of
+ * every number with fewer digits.
+ */
 final class RoundingChecks {
+    /**
+     * What an expression needs of its argument.
+     *
+     * @param usedScale the digits after the point that it needs of a number that is approximate anyway, such as a quotient
+     * @param boundaryScale its result changes only at numbers of this scale, or halfway between two; null if unknown
+     */
+    private record Use(long usedScale, @Nullable Long boundaryScale) {}
+
     private RoundingChecks() {}
 
     /** Returns {@code call} without the checks that its own rounding or comparison makes unnecessary. */
     static Call removeChecks(Call call) {
-        OptionalLong usedScale = findUsedScale(call);
-        return usedScale.isEmpty() ? call : removeFromArguments(call, usedScale.getAsLong());
-    }
-
-    /** Returns how many digits after the point {@code call} needs of its arguments, if that is limited. */
-    private static OptionalLong findUsedScale(Call call) {
         BigDecimal constant = call.function().isComparison() ? findNonzeroConstant(call.arguments()) : null;
         if (constant != null) {
-            return OptionalLong.of((long) NumericFunctions.MIN_SIGNIFICANT_DIGITS - countIntegerDigits(constant));
+            return removeFromArguments(
+                    call, new Use(NumericFunctions.MIN_SIGNIFICANT_DIGITS - 1L - countIntegerDigits(constant), (long)
+                            constant.stripTrailingZeros().scale()));
         }
+        Long scale = findRoundingScale(call);
+        if (scale == null) {
+            return call;
+        }
+        if (call.function() == ScalarFunction.ROUND
+                && call.arguments().getFirst() instanceof Call number
+                && number.type().scale() == scale) {
+            return new Call(
+                    call.function(),
+                    List.of(roundHalfUp(number), call.arguments().getLast()),
+                    call.type());
+        }
+        return removeFromArguments(call, new Use(scale, scale));
+    }
+
+    /** Returns the digits after the point to which {@code call} rounds its argument, if it does. */
+    private static @Nullable Long findRoundingScale(Call call) {
         return switch (call.function()) {
             case ROUND, TRUNCATE, FLOOR, CEIL ->
                 call.arguments().getLast() instanceof Constant digits && digits.value() instanceof Long digitCount
-                        ? OptionalLong.of(Math.clamp(digitCount, 0, Integer.MAX_VALUE))
-                        : OptionalLong.empty();
+                        ? Long.valueOf(Math.clamp(digitCount, 0, Integer.MAX_VALUE))
+                        : null;
             case CAST ->
                 Casts.isExactNumeric(call.type())
                                 && call.type().scale()
                                         < call.arguments().getFirst().type().scale()
-                        ? OptionalLong.of(call.type().scale())
-                        : OptionalLong.empty();
-            default -> OptionalLong.empty();
+                        ? Long.valueOf(call.type().scale())
+                        : null;
+            default -> null;
         };
     }
 
-    /** Returns {@code expression} without the checks of the results that have {@code usedScale} digits after the point. */
-    private static Expression removeChecks(Expression expression, long usedScale) {
+    private static Expression roundHalfUp(Call number) {
+        return switch (number.function()) {
+            case CHECKED_DIVIDE -> Calls.createCall(ScalarFunction.DIVIDE, number.type(), number.arguments());
+            case CHECKED_CAST, EXACT_CAST -> Calls.createCast(number.arguments().getFirst(), number.type());
+            default -> number;
+        };
+    }
+
+    private static Expression removeChecks(Expression expression, Use use) {
         if (!(expression instanceof Call call) || !Casts.isExactNumeric(call.type())) {
             return expression;
         }
+        int scale = call.type().scale();
         return switch (call.function()) {
             case CHECKED_DIVIDE ->
-                call.type().scale() >= usedScale
-                        ? Calls.createCall(ScalarFunction.DIVIDE, call.type(), call.arguments())
+                scale > use.usedScale()
+                        ? Calls.createCall(ScalarFunction.STICKY_DIVIDE, call.type(), call.arguments())
                         : call;
-            case CHECKED_CAST, EXACT_CAST ->
-                call.type().scale() >= usedScale
-                        ? Calls.createCast(call.arguments().getFirst(), call.type())
-                        : call;
-            case ADD, SUBTRACT, NEGATE, ABS, CAST, CASE, COALESCE, GREATEST, LEAST ->
-                removeFromArguments(call, usedScale);
+            case CHECKED_CAST -> scale > use.usedScale() ? createStickyCast(call) : call;
+            case EXACT_CAST ->
+                use.boundaryScale() != null && scale > use.boundaryScale() ? createStickyCast(call) : call;
+            case NEGATE, ABS, CASE, COALESCE, GREATEST, LEAST -> removeFromArguments(call, use);
+            case CAST -> scale >= call.arguments().getFirst().type().scale() ? removeFromArguments(call, use) : call;
+            case ADD, SUBTRACT -> {
+                // An addend moves the boundaries to numbers of its own scale.
+                long addendScale = call.arguments().stream()
+                        .mapToInt(argument -> argument.type().scale())
+                        .min()
+                        .orElseThrow();
+                yield removeFromArguments(
+                        call,
+                        use.boundaryScale() == null
+                                ? use
+                                : new Use(use.usedScale(), Math.max(use.boundaryScale(), addendScale)));
+            }
             case MULTIPLY -> {
                 BigDecimal factor = findNonzeroConstant(call.arguments());
-                yield factor == null ? call : removeFromArguments(call, usedScale + countIntegerDigits(factor));
+                yield factor == null ? call : removeFromArguments(call, divideUse(use, factor));
             }
             default -> call;
         };
     }
 
-    private static Call removeFromArguments(Call call, long usedScale) {
+    /** Returns what {@code use} of a product with {@code factor} needs of the other factor. */
+    private static Use divideUse(Use use, BigDecimal factor) {
+        BigDecimal magnitude = factor.abs().stripTrailingZeros();
+        boolean isPowerOfTen = magnitude.unscaledValue().equals(BigInteger.ONE);
+        return new Use(
+                use.usedScale() + countIntegerDigits(factor),
+                isPowerOfTen && use.boundaryScale() != null
+                        ? Long.valueOf(use.boundaryScale() - magnitude.scale())
+                        : null);
+    }
+
+    private static Expression createStickyCast(Call cast) {
+        return Calls.createCall(ScalarFunction.STICKY_CAST, cast.type(), cast.arguments());
+    }
+
+    private static Call removeFromArguments(Call call, Use use) {
         return new Call(
                 call.function(),
                 call.arguments().stream()
-                        .map(argument -> removeChecks(argument, usedScale))
+                        .map(argument -> removeChecks(argument, use))
                         .toList(),
                 call.type());
     }

@@ -1,12 +1,14 @@
 package io.mergepool.sql.optimize;
 
 import io.mergepool.format.ColumnType;
+import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.Call;
 import io.mergepool.query.expression.Expression.Constant;
 import io.mergepool.query.expression.Expressions;
 import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.sql.relation.Calls;
+import io.mergepool.sql.relation.Reciprocals;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,12 +38,22 @@ public final class Simplifier {
             case NOT -> negateCondition(arguments.getFirst());
             case CASE -> simplifyCase(arguments, call.type());
             case COALESCE -> simplifyCoalesce(arguments, call.type());
+            case DIVIDE, CHECKED_DIVIDE, STICKY_DIVIDE -> simplifyQuotient(call.function(), arguments, call.type());
             default ->
                 call.function().isComparison()
                         ? ComparisonSimplifier.simplifyComparison(
                                 call.function(), arguments.getFirst(), arguments.getLast())
                         : Calls.createCall(call.function(), call.type(), arguments);
         };
+    }
+
+    /** Multiplies by the divisor's reciprocal, which is faster, if {@code type} holds all digits of that product. */
+    private static Expression simplifyQuotient(ScalarFunction division, List<Expression> arguments, ColumnType type) {
+        Expression dividend = arguments.getFirst();
+        Constant reciprocal = type.kind() == TypeKind.DECIMAL ? Reciprocals.findReciprocal(arguments.getLast()) : null;
+        return reciprocal != null && dividend.type().scale() + reciprocal.type().scale() <= type.scale()
+                ? Calls.createCall(ScalarFunction.MULTIPLY, type, dividend, reciprocal)
+                : Calls.createCall(division, type, arguments);
     }
 
     /** Simplifies the conjuncts of a filter, where NULL acts as FALSE. If no row can pass, returns FALSE alone. */

@@ -5,15 +5,12 @@ import static io.mergepool.query.value.SqlErrors.createUnsupported;
 import static io.mergepool.sql.parse.ExpressionSyntax.createCall;
 import static io.mergepool.sql.parse.ExpressionSyntax.createOperation;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.mergepool.common.Identifiers;
 import io.mergepool.format.ColumnType;
 import io.mergepool.query.expression.ScalarFunction;
-import io.mergepool.query.value.Casts;
 import io.mergepool.query.value.SqlValues;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -316,20 +313,9 @@ final class ExpressionParser {
                 : new ExpressionSyntax.ColumnName(parts, token.start());
     }
 
-    /** A number with an exponent is a DOUBLE, unless that would lose digits which a DECIMAL keeps. */
     private static ExpressionSyntax parseNumber(String text) {
         Long integer = Longs.tryParse(text);
-        if (integer != null) {
-            return new ExpressionSyntax.Literal(integer);
-        }
-        BigDecimal decimal = SqlValues.parseDecimal(text);
-        if (CharMatcher.anyOf("eE").matchesNoneOf(text)) {
-            return new ExpressionSyntax.Literal(decimal);
-        }
-        Double number = (Double) Casts.castValue(text, ColumnType.DOUBLE);
-        boolean isDouble =
-                SqlValues.isOversized(decimal) || BigDecimal.valueOf(number).compareTo(decimal) == 0;
-        return new ExpressionSyntax.Literal(isDouble ? number : decimal);
+        return new ExpressionSyntax.Literal(integer != null ? integer : SqlValues.parseDecimal(text));
     }
 
     /** Parses a subquery or a list of expressions, in parentheses. */

@@ -121,8 +121,8 @@ final class QueryParser {
             return tokens.parseEnclosed(this::parseQuery);
         }
         if (tokens.acceptText("VALUES")) {
-            return new QuerySyntax.ValueRows(
-                    tokens.parseList(() -> tokens.parseEnclosedList(expressions::parseExpression)));
+            return new QuerySyntax.ValueRows(tokens.parseOutputs(
+                    () -> tokens.parseList(() -> tokens.parseEnclosedList(expressions::parseExpression))));
         }
         tokens.expectText("SELECT");
         List<ExpressionSyntax> distinctKeys = tokens.acceptText("DISTINCT", "ON")
@@ -131,7 +131,7 @@ final class QueryParser {
         return new QuerySyntax.Select(
                 distinctKeys.isEmpty() && parseQuantifier("DISTINCT", "ALL"),
                 distinctKeys,
-                tokens.parseList(this::parseSelectItem),
+                tokens.parseOutputs(() -> tokens.parseList(this::parseSelectItem)),
                 parseTables("FROM"),
                 expressions.parseClause("WHERE"),
                 tokens.acceptText("GROUP", "BY") ? parseGroupBy() : new QuerySyntax.GroupBy(List.of(), List.of()),

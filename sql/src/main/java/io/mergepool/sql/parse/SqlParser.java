@@ -39,7 +39,7 @@ public final class SqlParser {
         if (tokens.peekToken().kind() != Token.Kind.END) {
             throw tokens.createSyntaxError(expected);
         }
-        return new ParsedStatement(sql, syntax, tokens.getParameterCount());
+        return new ParsedStatement(sql, syntax, tokens.getParameterCount(), tokens.hasOutputParameter());
     }
 
     private static void skipSemicolons(TokenStream tokens) {

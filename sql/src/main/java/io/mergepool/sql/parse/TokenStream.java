@@ -35,6 +35,8 @@ final class TokenStream {
     private int recursionDepth;
     private int parameterCount;
     private boolean hasNumberedParameters;
+    private int outputDepth;
+    private boolean hasOutputParameter;
 
     TokenStream(String sql) {
         this.sql = sql;
@@ -82,7 +84,20 @@ final class TokenStream {
         }
         readToken();
         parameterCount = Math.max(parameterCount, number);
+        hasOutputParameter |= outputDepth > 0;
         return number - 1;
+    }
+
+    /** Calls {@code parser} for a select list or the rows of VALUES. */
+    <T> T parseOutputs(Supplier<T> parser) {
+        outputDepth++;
+        T outputs = parser.get();
+        outputDepth--;
+        return outputs;
+    }
+
+    boolean hasOutputParameter() {
+        return hasOutputParameter;
     }
 
     /** Returns the number of values that the parameters read so far need. */

@@ -197,7 +197,7 @@ public final class PlanFormatter {
             case ADD -> "+";
             case SUBTRACT -> "-";
             case MULTIPLY -> "*";
-            case DIVIDE, CHECKED_DIVIDE -> "/";
+            case DIVIDE, CHECKED_DIVIDE, STICKY_DIVIDE -> "/";
             case REMAINDER -> "%";
             case CONCAT -> "||";
             default -> null;

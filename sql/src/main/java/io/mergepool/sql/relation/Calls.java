@@ -12,6 +12,8 @@ import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.query.expression.ScalarFunctions;
 import io.mergepool.query.value.Casts;
 import io.mergepool.query.value.SqlValues;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +87,12 @@ public final class Calls {
         return new Constant(value, ColumnType.BIGINT);
     }
 
+    /** Returns {@code number}, which has at most 38 digits, in the narrowest DECIMAL type of its scale. */
+    public static Constant createDecimal(BigDecimal number) {
+        BigDecimal plain = number.setScale(Math.max(0, number.scale()), RoundingMode.UNNECESSARY);
+        return new Constant(plain, ColumnType.createDecimal((int) SqlValues.countDigits(plain), plain.scale()));
+    }
+
     public static Constant createText(String text) {
         return new Constant(text, ColumnType.VARCHAR);
     }
@@ -126,13 +134,13 @@ public final class Calls {
         }
         Expression last = call.arguments().getLast();
         boolean isPartial = switch (call.function()) {
-            case DIVIDE, CHECKED_DIVIDE, REMAINDER, SPLIT_PART -> mayHaveSign(last, 0);
+            case DIVIDE, CHECKED_DIVIDE, STICKY_DIVIDE, REMAINDER, SPLIT_PART -> mayHaveSign(last, 0);
             case SUBSTRING -> mayHaveSign(last, -1);
             case CAST ->
                 last.type().kind() == TypeKind.VARCHAR
                         || last.type().kind() == TypeKind.DOUBLE
                         || call.type().kind() == TypeKind.INT;
-            case SINGLE_VALUE, RAISE_IF, EXACT_CAST, CHECKED_CAST, SQRT, LN, LOG10 -> true;
+            case SINGLE_VALUE, RAISE_IF, EXACT_CAST, CHECKED_CAST, STICKY_CAST, SQRT, LN, LOG10 -> true;
             default -> false;
         };
         return isPartial || call.arguments().stream().anyMatch(Calls::isPartial);

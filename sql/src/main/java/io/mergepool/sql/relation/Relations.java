@@ -50,7 +50,7 @@ public final class Relations {
     }
 
     /** Returns the conjuncts under which two lists of columns are equal, NULLs included. */
-    public static List<Expression> matchColumns(List<ColumnReference> left, List<ColumnReference> right) {
+    public static List<Expression> matchColumns(List<? extends Expression> left, List<ColumnReference> right) {
         return IntStream.range(0, left.size())
                 .mapToObj(index ->
                         Calls.createPredicate(ScalarFunction.IS_NOT_DISTINCT, left.get(index), right.get(index)))
