@@ -8,6 +8,8 @@ import java.util.List;
 import org.apache.arrow.flight.CallOption;
 import org.apache.arrow.flight.Ticket;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AnnouncedColumnsTest {
     @Test
@@ -24,6 +26,20 @@ class AnnouncedColumnsTest {
 
             assertThatThrownBy(() -> server.readRows(ticket, "acme")).hasMessageContaining("run the query again");
             assertThat(server.readRows(uncheckedTicket, "acme")).containsExactly(List.of(1, "payee", "payer"));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"VARCHAR", "DECIMAL(12, 4)"})
+    void refusesTicketWhoseColumnHasAnotherType(String newType) throws Exception {
+        try (SqlServerFixture server = new SqlServerFixture()) {
+            server.executeUpdate("CREATE TABLE t (k INT PRIMARY KEY, amount DECIMAL(12, 2))");
+            Ticket ticket = requestTicket(server, createHeaders("acme"));
+
+            server.executeUpdate("DROP TABLE t");
+            server.executeUpdate("CREATE TABLE t (k INT PRIMARY KEY, amount %s)".formatted(newType));
+
+            assertThatThrownBy(() -> server.readRows(ticket, "acme")).hasMessageContaining("run the query again");
         }
     }
 

@@ -4,6 +4,7 @@ import static io.mergepool.node.TestGroup.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.client.MergepoolClient;
+import io.mergepool.client.TenantChanges;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.Secrets;
 import io.mergepool.common.ThreadEventLoop;
@@ -127,6 +128,31 @@ class CatalogImportTest {
 
         assertThat(client.queryRows("SELECT * FROM t ORDER BY k"))
                 .containsExactly(List.of(1, 10, 1), List.of(2, 20, 2));
+    }
+
+    /** The tenant was imported into stream 1, and an assignment by the members of the restored object would select stream 0. */
+    @Test
+    void restoredObjectKeepsTokenAndTablesOfLog() throws Exception {
+        GroupCatalog legacyObject = catalog.readSnapshot().getMessage();
+        catalog.applyUpdate(null, (_, builder) -> builder.getTenantsBuilder(0).setHomeStreamIndex(1));
+        StorageNode node = group.startNode("a");
+        group.connect(node, token).execute("ALTER TABLE t RENAME TO u");
+        String newToken = new TenantChanges(group.connect(node, group.secrets.adminToken())).rotateToken("shop");
+        node.stopGracefully(Duration.ofSeconds(10));
+        node.close();
+
+        catalog.applyUpdate(
+                null,
+                (_, builder) -> builder.setTenants(
+                                0, legacyObject.getTenants(0).toBuilder().clearHomeStreamIndex())
+                        .setTables(0, legacyObject.getTables(0)));
+        StorageNode restoredNode = group.startNode("b");
+
+        assertFails(
+                ErrorCode.UNAUTHENTICATED,
+                () -> group.connect(restoredNode, token).queryRows("SHOW TABLES"));
+        assertThat(group.connect(restoredNode, newToken).queryRows("SELECT * FROM u"))
+                .containsExactly(List.of(1, 10));
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.mergepool.node;
 import static io.mergepool.node.TestGroup.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.Secrets;
@@ -12,7 +13,10 @@ import io.mergepool.format.TableSchema;
 import io.mergepool.node.catalog.CatalogLog;
 import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.CatalogEdit;
+import io.mergepool.protocol.CatalogTenant;
 import io.mergepool.protocol.TableReference;
+import io.mergepool.protocol.TenantPolicy;
+import io.mergepool.protocol.TenantUpdate;
 import io.mergepool.sql.parse.SqlParser;
 import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
@@ -180,6 +184,33 @@ class OutdatedReplicaTest {
                 () -> staleClient.callAdmin(
                         AdminServiceGrpc.getGetManifestsMethod(),
                         TableReference.newBuilder().setTableName("t").build()));
+    }
+
+    /** The first attempt's node has logged the tenant and removed its hash from the group's object, and has notified nobody. */
+    @Test
+    void repeatedTenantCreationSucceeds() {
+        ByteString tokenHash = Secrets.hashToken("first");
+        CatalogTenant tenant = CatalogTenant.newBuilder()
+                .setPolicy(TenantPolicy.newBuilder().setTenantName("other").setWeight(1))
+                .setTenantId(7)
+                .setHomeStreamIndex(0)
+                .build();
+        var _ = staleNode.getCatalog().applyUpdate(null, (_, builder) -> builder.addTenants(tenant));
+        var _ = staleNode.getCatalogLog().readTenant("shop");
+        log.commitEdit(
+                tenant,
+                CatalogEdit.newBuilder()
+                        .setCreateTenant(CatalogEdit.CreateTenant.newBuilder().setTokenHash(tokenHash)));
+
+        group.connect(staleNode, group.secrets.adminToken())
+                .callAdmin(
+                        AdminServiceGrpc.getCreateTenantMethod(),
+                        TenantUpdate.newBuilder()
+                                .setTenantName("other")
+                                .setTokenHash(tokenHash)
+                                .build());
+
+        assertThat(group.connect(staleNode, "first").queryRows("SHOW TABLES")).isEmpty();
     }
 
     private void rotateToken() {

@@ -11,7 +11,7 @@ import java.util.List;
 
 /**
  * Ties a ticket to the columns that GetFlightInfo has announced. DoGet plans the query again, and a client that labels the
- * result by the announced schema would show one column's values under another's name after an ALTER TABLE.
+ * result by the announced schema would show one column's values under another's name or type after an ALTER TABLE.
  */
 final class AnnouncedColumns {
     private static final Metadata.Key<String> SCHEMA_SOURCE_KEY =
@@ -19,24 +19,31 @@ final class AnnouncedColumns {
 
     private AnnouncedColumns() {}
 
-    /** Adds nothing for a client whose {@code headers} say that it reads the schema from the stream. */
+    /** Returns whether the client with {@code headers} ignores the schema of a FlightInfo. */
+    static boolean readsSchemaFromStream(Metadata headers) {
+        return "stream".equals(headers.get(SCHEMA_SOURCE_KEY));
+    }
+
+    /** Adds nothing for a client that reads the schema from the stream. */
     static StatementHandle addToHandle(StatementHandle handle, List<Column> columns, Metadata headers) {
-        return "stream".equals(headers.get(SCHEMA_SOURCE_KEY))
+        return readsSchemaFromStream(headers)
                 ? handle
-                : handle.toBuilder().setColumnNamesHash(hashNames(columns)).build();
+                : handle.toBuilder().setColumnsHash(hashColumns(columns)).build();
     }
 
     static void checkColumns(StatementHandle handle, List<Column> columns) {
-        if (handle.hasColumnNamesHash() && handle.getColumnNamesHash() != hashNames(columns)) {
+        if (handle.hasColumnsHash() && handle.getColumnsHash() != hashColumns(columns)) {
             throw new MergepoolException(
                     ErrorCode.NOT_FOUND,
                     "The columns that were announced for the query have changed; run the query again");
         }
     }
 
-    private static long hashNames(List<Column> columns) {
+    private static long hashColumns(List<Column> columns) {
         Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
-        columns.forEach(column -> hasher.putInt(column.name().length()).putUnencodedChars(column.name()));
+        columns.forEach(column -> hasher.putInt(column.name().length())
+                .putUnencodedChars(column.name())
+                .putUnencodedChars(column.type().toString()));
         return hasher.hash().asLong();
     }
 }

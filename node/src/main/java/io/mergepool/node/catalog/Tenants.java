@@ -89,6 +89,27 @@ public final class Tenants {
     /** Does nothing if the tenant exists with {@code tokenHash}. */
     public void createTenant(TenantUpdate update, ByteString tokenHash) {
         String tenantName = Names.checkName("tenant", update.getTenantName());
+        try {
+            addTenant(tenantName, update, tokenHash);
+        } catch (MergepoolException error) {
+            // The hash of a logged tenant is only in its stream, of which this node's replica may be outdated.
+            if (error.getCode() != ErrorCode.ALREADY_EXISTS || !hasCurrentToken(tenantName, tokenHash)) {
+                throw error;
+            }
+        }
+        reconciler.logTenant(tenantName);
+        peers.publishStream(catalog.getSnapshot().getHomeStream(tenantName));
+    }
+
+    private boolean hasCurrentToken(String tenantName, ByteString tokenHash) {
+        return catalog.getSnapshot()
+                        .findTenant(tenantName)
+                        .filter(tenant -> !tenant.getIsDeleting())
+                        .isPresent()
+                && hasToken(log.readTenant(tenantName), tenantName, tokenHash);
+    }
+
+    private void addTenant(String tenantName, TenantUpdate update, ByteString tokenHash) {
         peers.publishUpdate((current, builder) -> {
             TenantPolicy policy = applyUpdate(
                     TenantPolicy.newBuilder()
@@ -118,8 +139,6 @@ public final class Tenants {
                     .setTokenHash(tokenHash));
             HomeStreams.assignHomeStreams(builder);
         });
-        reconciler.logTenant(tenantName);
-        peers.publishStream(catalog.getSnapshot().getHomeStream(tenantName));
     }
 
     public TenantPolicy updateTenant(TenantUpdate update) {

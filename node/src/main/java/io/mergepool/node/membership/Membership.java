@@ -5,6 +5,7 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.frontend.migration.LegacyStatements;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogSnapshot;
+import io.mergepool.node.catalog.HomeStreamSearch;
 import io.mergepool.node.catalog.HomeStreams;
 import io.mergepool.node.routing.Peers;
 import io.mergepool.node.rpc.Futures;
@@ -90,7 +91,12 @@ public final class Membership implements AutoCloseable {
             hasLeft = true;
             markDraining();
         } else {
-            peers.publishUpdate((_, builder) -> addSelf(builder));
+            HomeStreamSearch search =
+                    HomeStreamSearch.readStreams(catalog.getSnapshot().getMessage(), host.getCatalogs());
+            peers.publishUpdate((_, builder) -> {
+                addSelf(builder);
+                upgradeTenants(builder, search);
+            });
         }
         thread.start();
     }
@@ -289,10 +295,15 @@ public final class Membership implements AutoCloseable {
         members.add(self);
         members.sort(Comparator.comparing(GroupMember::getNodeName));
         builder.clearMembers().addAllMembers(members);
+    }
+
+    /** Gives the tenants from before format version 4 their home streams. */
+    private static void upgradeTenants(GroupCatalog.Builder builder, HomeStreamSearch search) {
         builder.getTenantsBuilderList().stream()
                 .filter(tenant -> !tenant.hasHomeStreamIndex())
                 .forEach(tenant -> tenant.setLegacyStatementExpiryMillis(
                         System.currentTimeMillis() + LegacyStatements.RETENTION.toMillis()));
+        search.restoreHomeStreams(builder);
         HomeStreams.assignHomeStreams(builder);
     }
 

@@ -139,6 +139,7 @@ final class QueryAttempt implements StartedQuery {
                     tasks.awaitFuture(position);
                     var _ = position.join();
                     var _ = cluster.checkNames(fragment.scanPlans.getScans());
+                    options.caller().checkToken();
                 }
                 tasks.awaitFuture(choosePosition());
                 localRead = sendFragments();

@@ -19,6 +19,9 @@ public interface TenantCatalogs {
      */
     CompletableFuture<StreamCatalog> readCatalog(int streamIndex);
 
+    /** Completes with false if the stream does not exist, or has had no leader since format version 4. It elects no leader. */
+    CompletableFuture<Boolean> mayHaveCatalog(int streamIndex);
+
     /** {@code listener} receives the stream index after each change of a replica, on the event loop, before any waiting call completes. */
     void addChangeListener(IntConsumer listener);
 }

@@ -17,6 +17,7 @@ import io.mergepool.shard.ownership.LeaseStamper;
 import io.mergepool.shard.ownership.NodeMember;
 import io.mergepool.shard.ownership.SenderFence;
 import io.mergepool.shard.write.ShardHeadroom;
+import io.mergepool.store.StoredMessages;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,6 +32,8 @@ import java.util.stream.IntStream;
 /** A node's part in its group's log streams, as a writer, a follower and a leader; see docs/internals/commit-log.md. */
 public final class GroupLog implements TenantCatalogs {
     public static final int MAX_STREAM_COUNT = 16;
+
+    private static final int FIRST_VERSION_WITH_CATALOGS = 4;
 
     // The parts of a tenant's credit that are divided evenly among the node's shards, and by their recent rows. The
     // rest is left for grants and statements.
@@ -157,6 +160,19 @@ public final class GroupLog implements TenantCatalogs {
     @Override
     public CompletableFuture<StreamCatalog> readCatalog(int streamIndex) {
         return getFollower(streamIndex).catalog.readCatalog();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> mayHaveCatalog(int streamIndex) {
+        String prefix = BucketLayout.getStreamPrefix(context.configuration.groupName(), streamIndex);
+        String key = StoredStream.getRecordKey(prefix);
+        return CompletableFuture.completedFuture(key)
+                .thenComposeAsync(context.store::get, context.loop)
+                .thenCompose(record -> record.isEmpty()
+                        ? StoredStream.listObjects(context.store, prefix).thenApply(slots -> !slots.isEmpty())
+                        : CompletableFuture.completedFuture(
+                                StoredMessages.isDamaged(key, record.get().body())
+                                        || record.get().body()[0] >= FIRST_VERSION_WITH_CATALOGS));
     }
 
     @Override
