@@ -1,5 +1,6 @@
 package io.mergepool.frontend;
 
+import com.google.common.reflect.Reflection;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ErrorReason;
 import io.mergepool.common.MergepoolException;
@@ -15,6 +16,7 @@ import io.mergepool.protocol.CommitRecord;
 import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.FailedAttempts;
 import io.mergepool.protocol.RequestId;
+import io.mergepool.query.CatalogView;
 import io.mergepool.query.ChangeSet;
 import io.mergepool.query.Session;
 import io.mergepool.query.TableDefinition;
@@ -23,6 +25,7 @@ import io.mergepool.query.TenantAccess;
 import io.mergepool.query.Warehouse;
 import io.mergepool.query.value.Batches;
 import io.mergepool.query.value.SqlErrors;
+import java.lang.reflect.InvocationTargetException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -50,13 +53,14 @@ final class InMemoryWarehouse implements Warehouse {
     volatile MergepoolException writeError;
     volatile Consumer<TableDefinition> afterScan = _ -> {};
 
-    /** What {@link #findTable} returns until an operation on it fails, as a node with an old catalog would. */
+    /** What {@link #getUnconfirmedCatalog} has until an operation on it fails, as a node with an old catalog would. */
     volatile TableDefinition staleTable;
 
     private final Map<List<String>, TableDefinition> tables = new HashMap<>();
     private final Map<Long, NavigableMap<byte[], Object[]>> rowsByTableId = new HashMap<>();
     private final Map<List<Object>, CommitOutcome> outcomesByIdentity = new HashMap<>();
     private long lastTableId;
+    private long catalogVersion;
     final Set<RequestId> appliedRequestIds = new HashSet<>();
 
     @Override
@@ -77,7 +81,7 @@ final class InMemoryWarehouse implements Warehouse {
 
             @Override
             public Warehouse getWarehouse() {
-                return InMemoryWarehouse.this;
+                return createTenantWarehouse(getTenantName());
             }
 
             @Override
@@ -87,6 +91,7 @@ final class InMemoryWarehouse implements Warehouse {
 
     /** Supports CREATE TABLE and DROP TABLE. */
     private void applyEdit(String tenantName, CatalogEdit edit) {
+        catalogVersion++;
         List<String> key = createKey(tenantName, edit.getTableName());
         TableDefinition table = tables.get(key);
         CatalogEdit.CreateTable creation = edit.getCreateTable();
@@ -111,9 +116,70 @@ final class InMemoryWarehouse implements Warehouse {
         }
     }
 
+    synchronized Optional<TableDefinition> findTable(String tenantName, String tableName) {
+        return Optional.ofNullable(tables.get(createKey(tenantName, tableName)));
+    }
+
     @Override
-    public synchronized Optional<TableDefinition> findTable(String tenantName, String tableName) {
-        return Optional.ofNullable(staleTable != null ? staleTable : tables.get(createKey(tenantName, tableName)));
+    public CatalogView readCatalog() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<CatalogView> startCatalogRead() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CatalogView getUnconfirmedCatalog() {
+        throw new UnsupportedOperationException();
+    }
+
+    /** Returns this warehouse with the catalog of {@code tenantName}. */
+    private Warehouse createTenantWarehouse(String tenantName) {
+        return Reflection.newProxy(Warehouse.class, (_, method, arguments) -> {
+            try {
+                return switch (method.getName()) {
+                    case "readCatalog" -> updateReplica(tenantName);
+                    case "startCatalogRead" -> CompletableFuture.completedFuture(updateReplica(tenantName));
+                    case "getUnconfirmedCatalog" -> getReplica(tenantName);
+                    default -> method.invoke(this, arguments);
+                };
+            } catch (InvocationTargetException error) {
+                throw error.getCause();
+            }
+        });
+    }
+
+    private CatalogView updateReplica(String tenantName) {
+        staleTable = null;
+        return getReplica(tenantName);
+    }
+
+    private synchronized CatalogView getReplica(String tenantName) {
+        TableDefinition outdatedTable = staleTable;
+        return outdatedTable == null
+                ? new TableList(catalogVersion, listTables(tenantName))
+                : new TableList(0, List.of(outdatedTable));
+    }
+
+    private record TableList(long version, List<TableDefinition> tables) implements CatalogView {
+        @Override
+        public long getVersion() {
+            return version;
+        }
+
+        @Override
+        public Optional<TableDefinition> findTable(String tableName) {
+            return tables.stream()
+                    .filter(table -> table.name().equalsIgnoreCase(tableName))
+                    .findAny();
+        }
+
+        @Override
+        public List<TableDefinition> listTables() {
+            return tables;
+        }
     }
 
     @Override

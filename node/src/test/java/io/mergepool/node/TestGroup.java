@@ -62,6 +62,8 @@ final class TestGroup implements AutoCloseable {
     /** Whether the store takes, like a full blob service, only replacements and small new objects that may use its reserve. */
     volatile boolean isStoreFull;
 
+    int walPutsPerSecond = LogConfiguration.DEFAULT.putsPerSecond();
+
     Supplier<MemoryManager> memoryFactory = MemoryManager::createUnlimited;
 
     final Secrets secrets;
@@ -142,7 +144,7 @@ final class TestGroup implements AutoCloseable {
                 List.of(),
                 new BacklogBound(maxBacklogRowCount, 1 << 28, 10_000),
                 Duration.ofHours(1),
-                LogConfiguration.DEFAULT.putsPerSecond(),
+                walPutsPerSecond,
                 SqlLimits.createDefault(),
                 Optional.of(0));
         StorageNode node = new StorageNode(

@@ -19,9 +19,11 @@ import io.mergepool.format.batch.RowBatch;
 import io.mergepool.frontend.arrow.ArrowResultEncoder;
 import io.mergepool.frontend.arrow.ArrowSchemas;
 import io.mergepool.frontend.migration.LegacyStatements;
+import io.mergepool.frontend.statement.RequestCatalog;
 import io.mergepool.frontend.statement.StatementCache;
 import io.mergepool.protocol.ProducerReference;
 import io.mergepool.protocol.StatementHandle;
+import io.mergepool.query.CatalogView;
 import io.mergepool.query.Session;
 import io.mergepool.query.StartedQuery;
 import io.mergepool.query.TableDefinition;
@@ -59,7 +61,8 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
     private static final String CLOSE_ACTION = "ClosePreparedStatement";
     private static final String LAST_BATCH_NUMBER_ACTION = "GetLastBatchNumber";
 
-    private record PlannedQuery(Session session, StatementHandle handle, StatementPlan.Query plan) {}
+    private record PlannedQuery(
+            Session session, RequestCatalog catalog, StatementHandle handle, StatementPlan.Query plan) {}
 
     private final Supplier<Session> sessionFactory;
     private final StatementCache statements;
@@ -105,15 +108,33 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
     public void getFlightInfo(Flight.FlightDescriptor descriptor, StreamObserver<Flight.FlightInfo> responses) {
         CallThreads threads = CallThreads.getThreads(descriptor);
         Optional<PlannedQuery> query = tryPlanQuery(() -> FlightMessages.parseCommand(descriptor), threads);
-        if (query.isPresent()) {
-            sendResponses(
-                    responses,
-                    () -> List.of(describeQuery(
-                            descriptor, query.get().handle(), query.get().plan().columns())));
-        } else {
-            threads.blockingExecutor()
-                    .execute(() -> sendResponses(responses, () -> List.of(describeCommand(descriptor))));
+        Runnable fullPlanning = () -> threads.blockingExecutor()
+                .execute(() -> sendResponses(responses, () -> List.of(describeCommand(descriptor))));
+        if (query.isEmpty()) {
+            fullPlanning.run();
+            return;
         }
+        PlannedQuery planned = query.get();
+        Runnable response = () -> sendResponses(
+                responses,
+                () -> List.of(describeQuery(
+                        descriptor, planned.handle(), planned.plan().columns())));
+        if (AnnouncedColumns.readsSchemaFromStream(CallAuthenticator.getCaller().headers())) {
+            // Such a client uses only the ticket, which repeats its request.
+            response.run();
+            return;
+        }
+        var _ = planned.catalog()
+                .startConfirmation()
+                .whenCompleteAsync(
+                        (isCurrent, error) -> {
+                            if (error != null) {
+                                sendError(responses, error);
+                            } else {
+                                (isCurrent ? response : fullPlanning).run();
+                            }
+                        },
+                        threads.networkThread());
     }
 
     /** May block. */
@@ -163,13 +184,15 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
                 return Optional.empty();
             }
             Session session = createSession();
+            RequestCatalog catalog = new RequestCatalog(session);
             Optional<StatementPlan.Query> plan = statements.tryPlanQuery(
                     session,
+                    catalog,
                     handle.getSql(),
                     SqlValues.fromMessages(handle.getParametersList()),
                     threads.isTableCached());
             plan.ifPresent(query -> AnnouncedColumns.checkColumns(handle, query.columns()));
-            return plan.map(query -> new PlannedQuery(session, handle, query));
+            return plan.map(query -> new PlannedQuery(session, catalog, handle, query));
         } catch (RuntimeException _) {
             // Full planning reports the error, unless a current catalog resolves it.
             return Optional.empty();
@@ -270,7 +293,7 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
         var _ = planned.session()
                 .startQuery(planned.plan().plan(), planned.handle().getSql())
                 .thenAcceptAsync(
-                        query -> finishQuery(ticket, stream, query, opener),
+                        query -> finishQuery(ticket, stream, planned.catalog(), query, opener),
                         Context.current().fixedContextExecutor(Runnable::run))
                 .exceptionally(error -> {
                     sendError(stream.responses, error);
@@ -282,6 +305,7 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
     private void finishQuery(
             Flight.Ticket ticket,
             ResultStream stream,
+            RequestCatalog catalog,
             StartedQuery query,
             Function<BatchIterator, QueryResult> opener) {
         BatchIterator batches = query.pollResult();
@@ -293,13 +317,23 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
             try {
                 stream.sendFromBlockingThread(opener.apply(query.awaitResult()));
             } catch (RuntimeException error) {
-                if (StatementCache.needsNewPlan(error)) {
-                    runTicket(ticket, stream);
-                } else {
-                    sendError(stream.responses, error);
-                }
+                handleQueryFailure(ticket, stream, catalog, error);
             }
         });
+    }
+
+    /** May block. */
+    private void handleQueryFailure(
+            Flight.Ticket ticket, ResultStream stream, RequestCatalog catalog, RuntimeException failure) {
+        try {
+            if (!catalog.needsNewPlan(failure)) {
+                throw failure;
+            }
+        } catch (RuntimeException error) {
+            sendError(stream.responses, error);
+            return;
+        }
+        runTicket(ticket, stream);
     }
 
     /** May block. */
@@ -348,8 +382,9 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
 
     @Override
     public StreamObserver<Flight.FlightData> doPut(StreamObserver<Flight.PutResult> responses) {
+        Session session = createSession();
         return new PutStream(
-                new PutCommands(createSession(), CallAuthenticator.getCaller(), statements),
+                new PutCommands(session, new RequestCatalog(session), CallAuthenticator.getCaller(), statements),
                 (ServerCallStreamObserver<Flight.PutResult>) responses,
                 idleMonitor);
     }
@@ -390,11 +425,10 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
         ProducerReference producer = FlightMessages.parseMessage(ProducerReference.parser(), body);
         Session session = createSession();
         String tableName = producer.getTableName();
+        CatalogView catalog = session.warehouse().readCatalog();
         List<TableDefinition> tables = tableName.isEmpty()
-                ? session.warehouse().listTables(session.tenantName())
-                : List.of(session.warehouse()
-                        .findTable(session.tenantName(), tableName)
-                        .orElseThrow(() -> SqlErrors.createTableNotFound(tableName)));
+                ? catalog.listTables()
+                : List.of(catalog.findTable(tableName).orElseThrow(() -> SqlErrors.createTableNotFound(tableName)));
         OptionalLong legacyNumber = session.warehouse().mayHaveLegacyStatements()
                 ? legacyStatements.findLastBatchNumber(
                         session.tenantName(),

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
+import io.grpc.Context;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.Identifiers;
 import io.mergepool.common.IngestStreams;
@@ -20,7 +21,7 @@ import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.frontend.arrow.ArrowStreamDecoder;
 import io.mergepool.frontend.statement.IngestWriter;
-import io.mergepool.frontend.statement.Replanning;
+import io.mergepool.frontend.statement.RequestCatalog;
 import io.mergepool.frontend.statement.WriteAttempt;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
@@ -57,6 +58,7 @@ final class IngestHandler implements PutHandler {
             RepeatSearches.OPTION_NAME);
 
     private final Session session;
+    private final RequestCatalog catalog;
     private final TableDefinition table;
     private final IngestWriter writer;
     private final CommandStatementIngest command;
@@ -74,14 +76,15 @@ final class IngestHandler implements PutHandler {
     private long convertedSourceBytes;
     private boolean hasAllBatches;
 
-    IngestHandler(Session session, CommandStatementIngest command, @Nullable WriteAttempt attempt) {
+    IngestHandler(
+            Session session, RequestCatalog catalog, CommandStatementIngest command, @Nullable WriteAttempt attempt) {
 
         checkCommand(command);
         this.session = session;
+        this.catalog = catalog;
         this.command = command;
         this.attempt = attempt;
-        this.table = session.warehouse()
-                .findTable(session.tenantName(), command.getTable())
+        this.table = catalog.findIngestTable(command.getTable())
                 .orElseThrow(() -> new MergepoolException(
                         ErrorCode.NOT_FOUND,
                         "Table %s does not exist; ingest needs a table from CREATE TABLE, which names its primary key"
@@ -280,25 +283,33 @@ final class IngestHandler implements PutHandler {
 
     @Override
     public CompletableFuture<DoPutUpdateResult> finishRequest() {
-        if (findsRepeat(command)) {
-            return writer.findRepeatedRowCount()
-                    .thenApply(rowCount -> DoPutUpdateResult.newBuilder()
-                            .setRecordCount(rowCount)
-                            .build());
+        if (findsRepeat(command) || writer.getRowCount() == 0) {
+            // No record writes to the table, so the leader does not check it.
+            return CompletableFuture.runAsync(catalog::confirmPlan, Thread::startVirtualThread)
+                    .thenComposeAsync(
+                            _ -> findsRepeat(command)
+                                    ? writer.findRepeatedRowCount().thenApply(IngestHandler::createResult)
+                                    : commitRows(),
+                            Context.current().fixedContextExecutor(Runnable::run));
         }
-        DoPutUpdateResult result = DoPutUpdateResult.newBuilder()
-                .setRecordCount(writer.getRowCount())
-                .build();
-        return writer.commitRows()
-                .thenApply(_ -> result)
+        return commitRows()
                 .exceptionallyCompose(error -> MergepoolException.hasCode(error, ErrorCode.NOT_FOUND) && hasAllBatches
                         // Asynchronous, because the catalog may block and this may be the thread of an event loop.
                         ? CompletableFuture.completedFuture(error).thenComposeAsync(this::retryOnNewTable)
                         : CompletableFuture.failedFuture(error));
     }
 
+    private CompletableFuture<DoPutUpdateResult> commitRows() {
+        DoPutUpdateResult result = createResult(writer.getRowCount());
+        return writer.commitRows().thenApply(_ -> result);
+    }
+
+    private static DoPutUpdateResult createResult(long rowCount) {
+        return DoPutUpdateResult.newBuilder().setRecordCount(rowCount).build();
+    }
+
     private CompletableFuture<DoPutUpdateResult> retryOnNewTable(Throwable error) {
-        IngestHandler retry = new IngestHandler(session, command, attempt);
+        IngestHandler retry = new IngestHandler(session, catalog, command, attempt);
         return CompletableFuture.completedFuture(retry)
                 .thenCompose(_ -> {
                     if (retry.table.equals(table)) {
@@ -311,23 +322,6 @@ final class IngestHandler implements PutHandler {
                     return retry.finishRequest();
                 })
                 .whenComplete((_, _) -> retry.close());
-    }
-
-    /** The rows may be valid for a later definition of the table than the one in this node's replica. */
-    @Override
-    public CompletableFuture<Throwable> confirmFailure(Throwable error) {
-        if (!MergepoolException.hasCode(error, ErrorCode.INVALID_ARGUMENT)) {
-            return CompletableFuture.completedFuture(error);
-        }
-        return CompletableFuture.supplyAsync(
-                        () -> Replanning.isDefinitionCurrent(session, table)
-                                ? error
-                                : new MergepoolException(
-                                        ErrorCode.UNAVAILABLE,
-                                        "Table %s was changed during the ingest; repeat it".formatted(table.name()),
-                                        error),
-                        Thread::startVirtualThread)
-                .exceptionally(readError -> readError);
     }
 
     @Override

@@ -13,6 +13,7 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.mergepool.common.IngestStreams;
 import io.mergepool.frontend.arrow.ArrowStreamDecoder;
+import io.mergepool.frontend.statement.RequestCatalog;
 import io.mergepool.frontend.statement.WriteAttempt;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.query.Session;
@@ -44,12 +45,14 @@ public final class IngestStreamHandler implements PutHandler {
     private static final Splitter ID_SPLITTER = Splitter.on(',').limit(ID_FIELD_COUNT);
 
     private final Session session;
+    private final RequestCatalog catalog;
     private final CallAuthenticator.Caller caller;
     private final CommandStatementIngest command;
     private @Nullable WriteAttempt attempt;
     private @Nullable IngestHandler batchHandler;
 
-    IngestStreamHandler(Session session, CallAuthenticator.Caller caller, CommandStatementIngest command) {
+    IngestStreamHandler(
+            Session session, RequestCatalog catalog, CallAuthenticator.Caller caller, CommandStatementIngest command) {
         if (caller.findRequestId(command.getOptionsMap()) != null) {
             throw createInvalidArgument(
                     "With %s, each batch has its producer_id and batch_number in its app_metadata, and the call has none"
@@ -57,6 +60,7 @@ public final class IngestStreamHandler implements PutHandler {
         }
         IngestHandler.checkCommand(command);
         this.session = session;
+        this.catalog = catalog;
         this.caller = caller;
         this.command = command;
     }
@@ -102,7 +106,7 @@ public final class IngestStreamHandler implements PutHandler {
 
     @Override
     public void addBatch(ArrowStreamDecoder.DecodedBatch batch) {
-        batchHandler = new IngestHandler(session, command, attempt);
+        batchHandler = new IngestHandler(session, catalog, command, attempt);
         batchHandler.addBatch(batch);
     }
 

@@ -110,7 +110,7 @@ final class MetadataQueries {
         }
         Predicate<String> nameFilter =
                 compilePattern(request.hasTableNameFilterPattern() ? request.getTableNameFilterPattern() : "%");
-        return session.warehouse().listTables(session.tenantName()).stream()
+        return session.warehouse().readCatalog().listTables().stream()
                 .filter(table -> nameFilter.test(table.name()))
                 .sorted(Comparator.comparing(TableDefinition::name))
                 .<List<?>>map(table -> request.getIncludeSchema()
@@ -129,22 +129,14 @@ final class MetadataQueries {
         List<List<?>> rows = new ArrayList<>();
         if ((!request.hasCatalog() || Identifiers.isSameName(request.getCatalog(), CATALOG))
                 && (!request.hasDbSchema() || Identifiers.isSameName(request.getDbSchema(), SCHEMA))) {
-            var _ = session.warehouse().readCatalogVersion();
-            session.warehouse()
-                    .findTable(session.tenantName(), request.getTable())
-                    .ifPresent(table -> {
-                        for (int columnIndex : table.schema().keyColumnIndexes()) {
-                            String columnName =
-                                    table.schema().columns().get(columnIndex).name();
-                            rows.add(List.of(
-                                    CATALOG,
-                                    SCHEMA,
-                                    table.name(),
-                                    columnName,
-                                    rows.size() + 1,
-                                    table.name() + "_pkey"));
-                        }
-                    });
+            session.warehouse().readCatalog().findTable(request.getTable()).ifPresent(table -> {
+                for (int columnIndex : table.schema().keyColumnIndexes()) {
+                    String columnName =
+                            table.schema().columns().get(columnIndex).name();
+                    rows.add(List.of(
+                            CATALOG, SCHEMA, table.name(), columnName, rows.size() + 1, table.name() + "_pkey"));
+                }
+            });
         }
         return rows;
     }

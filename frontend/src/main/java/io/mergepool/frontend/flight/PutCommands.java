@@ -6,6 +6,7 @@ import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.mergepool.frontend.arrow.ArrowStreamDecoder;
+import io.mergepool.frontend.statement.RequestCatalog;
 import io.mergepool.frontend.statement.StatementCache;
 import io.mergepool.frontend.statement.WriteAttempt;
 import io.mergepool.memory.MemoryReservation;
@@ -34,7 +35,8 @@ import org.apache.arrow.flight.sql.impl.FlightSql.DoPutUpdateResult;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the handler for the command of one DoPut. */
-record PutCommands(Session session, CallAuthenticator.Caller caller, StatementCache statements) {
+record PutCommands(
+        Session session, RequestCatalog ingestCatalog, CallAuthenticator.Caller caller, StatementCache statements) {
     /** A value takes up to three fields of the handle, which the client sends back. */
     private static final int MAX_BOUND_VALUE_COUNT = RequestParser.MAX_FIELD_COUNT / 4;
 
@@ -45,7 +47,7 @@ record PutCommands(Session session, CallAuthenticator.Caller caller, StatementCa
             case "CommandStatementIngest" -> {
                 CommandStatementIngest ingest = FlightMessages.parseMessage(CommandStatementIngest.parser(), body);
                 if (IngestStreamHandler.isSelected(ingest)) {
-                    yield new IngestStreamHandler(session, caller, ingest);
+                    yield new IngestStreamHandler(session, ingestCatalog, caller, ingest);
                 }
                 RequestId requestId = caller.findRequestId(ingest.getOptionsMap());
                 WriteAttempt attempt =
@@ -54,7 +56,7 @@ record PutCommands(Session session, CallAuthenticator.Caller caller, StatementCa
                 Optional.ofNullable(attempt)
                         .filter(_ -> !IngestHandler.findsRepeat(ingest))
                         .ifPresent(ingestListener);
-                yield new IngestHandler(session, ingest, attempt);
+                yield new IngestHandler(session, ingestCatalog, ingest, attempt);
             }
             case "CommandStatementUpdate" -> {
                 CommandStatementUpdate update = FlightMessages.parseMessage(CommandStatementUpdate.parser(), body);

@@ -16,11 +16,6 @@ interface PutHandler extends AutoCloseable {
     /** Returns the metadata of the response. */
     CompletableFuture<? extends MessageLite> finishRequest();
 
-    /** Completes with the error that the client is to receive for {@code error}. Does not block. */
-    default CompletableFuture<Throwable> confirmFailure(Throwable error) {
-        return CompletableFuture.completedFuture(error);
-    }
-
     @Override
     default void close() {}
 }

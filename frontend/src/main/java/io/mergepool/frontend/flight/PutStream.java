@@ -123,6 +123,7 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
 
     private void answerBatch(PutHandler stream, MessageLite metadata) {
         stream.close();
+        commands.ingestCatalog().startNextRequest();
         ingestAttempt = null;
         runStep(() -> {
             sendResult(metadata);
@@ -217,12 +218,10 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
 
     private void failRequest(Throwable error) {
         endInput();
-        if (handler == null) {
-            sendFailure(error);
-            return;
+        if (handler != null) {
+            handler.close();
         }
-        handler.close();
-        var _ = handler.confirmFailure(error).thenAccept(this::sendFailure);
+        var _ = commands.ingestCatalog().confirmIngestFailure(error).thenAccept(this::sendFailure);
     }
 
     private void sendFailure(Throwable failure) {

@@ -17,13 +17,12 @@ import io.mergepool.query.LedgerOutcomes;
 import io.mergepool.query.ReadTracker;
 import io.mergepool.query.RunningStatement;
 import io.mergepool.query.Session;
-import io.mergepool.query.TableDefinition;
 import io.mergepool.sql.plan.StatementPlan;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,8 +38,9 @@ final class DmlExecution {
     private final Stopwatch stopwatch = Stopwatch.createStarted();
     private final String sql;
     private final @Nullable WriteAttempt attempt;
-    private final Supplier<StatementPlan> planner;
+    private final Function<RequestCatalog, StatementPlan> planner;
     private final RowQueues rowQueues;
+    private final RequestCatalog catalog;
 
     /**
      * @param attempt null if the client sent no request id
@@ -51,12 +51,13 @@ final class DmlExecution {
             RowQueues rowQueues,
             String sql,
             @Nullable WriteAttempt attempt,
-            Supplier<StatementPlan> planner) {
+            Function<RequestCatalog, StatementPlan> planner) {
         this.session = session;
         this.rowQueues = rowQueues;
         this.sql = sql;
         this.attempt = attempt;
         this.planner = planner;
+        this.catalog = new RequestCatalog(session);
     }
 
     /** Blocks until the changes are durable, and returns the number of changed rows. */
@@ -68,8 +69,8 @@ final class DmlExecution {
 
     private CommitOutcome commitAttempt(RunningStatement statement) {
         try {
-            return Replanning.repeatWhileStale(session, () -> {
-                StatementPlan plan = planner.get();
+            return catalog.runRequest(() -> {
+                StatementPlan plan = planner.apply(catalog);
                 return plan instanceof StatementPlan.RowChanges changes
                         ? commitPlan(statement, changes)
                         : commitEdit(statement, plan);
@@ -165,7 +166,7 @@ final class DmlExecution {
                 // The statement takes effect at its snapshot, like a query.
                 releasePriority(policy);
                 if (!reads.hasReads()) {
-                    checkTable(plan.table());
+                    catalog.confirmPlan();
                 }
                 if (attempt == null) {
                     return request.getRecord().getOutcome();
@@ -239,16 +240,6 @@ final class DmlExecution {
                         ? changes.commitChanges(null, request)
                         : attempt.commitStatement(tableId, changes, request))
                 .join();
-    }
-
-    /** Neither an owner nor the leader checks the table of a statement that reads and writes nothing. */
-    private void checkTable(TableDefinition table) {
-        if (!Replanning.isDefinitionCurrent(session, table)) {
-            throw new MergepoolException(
-                    ErrorCode.NOT_FOUND,
-                    ErrorReason.STALE_CATALOG,
-                    "Table %s was changed during the statement".formatted(table.name()));
-        }
     }
 
     /** The result is not awaited, because the priority expires anyway. */

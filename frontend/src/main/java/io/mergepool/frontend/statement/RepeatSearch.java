@@ -37,16 +37,10 @@ final class RepeatSearch {
     /** Returns 0 if no prefix is committed. Blocks. */
     long findRepeatedRowCount(Prefix allRows) {
         prefixes.add(allRows);
-        long rowCount = prefixes.stream().distinct().map(this::findRowCount).toList().stream()
+        return prefixes.stream().distinct().map(this::findRowCount).toList().stream()
                 .mapToLong(CompletableFuture::join)
                 .max()
                 .orElseThrow();
-        if (!Replanning.isDefinitionCurrent(session, table)) {
-            throw new MergepoolException(
-                    ErrorCode.UNAVAILABLE,
-                    "Table %s was changed during the request; repeat it".formatted(table.name()));
-        }
-        return rowCount;
     }
 
     private CompletableFuture<Long> findRowCount(Prefix prefix) {

@@ -99,34 +99,32 @@ public final class StatementCache {
                 sql,
                 () -> callWithTimeout(
                         session,
-                        () -> Replanning.planWithCurrentCatalog(
-                                session,
-                                catalog -> StatementPlanner.describeStatement(statement, catalog, parameters),
-                                (_, _) -> true)));
+                        () -> new RequestCatalog(session)
+                                .createDescription(catalog ->
+                                        StatementPlanner.describeStatement(statement, catalog, parameters))));
     }
 
     private StatementPlan planStatement(
-            Session session, String sql, List<@Nullable Object[]> parameterRows, Instant time) {
+            Session session, RequestCatalog requestCatalog, String sql, List<@Nullable Object[]> parameterRows) {
         ParsedStatement statement = parseStatement(session, sql);
+        Instant time = readCurrentTime();
         return runPlanningStep(
                 session,
                 sql,
-                () -> Replanning.planWithCurrentCatalog(
-                        session,
-                        catalog -> StatementPlanner.planStatement(statement, catalog, parameterRows, time),
-                        Replanning::checksTables));
+                () -> requestCatalog.planStatement(
+                        catalog -> StatementPlanner.planStatement(statement, catalog, parameterRows, time)));
     }
 
-    private StatementPlan.Query planQuery(Session session, String sql, @Nullable Object[] parameters) {
+    private StatementPlan.Query planQuery(
+            Session session, RequestCatalog requestCatalog, String sql, @Nullable Object[] parameters) {
         TemplateKey key = new TemplateKey(session.tenantName(), sql);
-        SessionCatalog catalog = new SessionCatalog(session);
         Optional<QueryTemplate> template = templates.getIfPresent(key);
-        if (template != null && template.isPresent() && template.get().isCurrent(catalog)) {
+        if (template != null && template.isPresent()) {
             try {
-                StatementPlan.Query plan = runPlanningStep(
-                        session, sql, () -> template.get().planQuery(catalog, parameters, readCurrentTime()));
-                if (Replanning.checksTables(plan, catalog.getTableIds())) {
-                    return plan;
+                Optional<StatementPlan.Query> plan = runPlanningStep(
+                        session, sql, () -> tryPlanFromTemplate(requestCatalog, template.get(), parameters));
+                if (plan.isPresent()) {
+                    return plan.get();
                 }
             } catch (MergepoolException error) {
                 // Full planning fails likewise, unless the catalog is outdated.
@@ -136,26 +134,38 @@ public final class StatementCache {
             }
         }
         StatementPlan.Query plan = (StatementPlan.Query)
-                planStatement(session, sql, Collections.singletonList(parameters), readCurrentTime());
+                planStatement(session, requestCatalog, sql, Collections.singletonList(parameters));
         if (parameters.length > 0 && (template == null || template.isPresent())) {
-            templates.put(key, QueryTemplate.tryCreate(parseStatement(session, sql), catalog, parameters));
+            templates.put(
+                    key,
+                    QueryTemplate.tryCreate(parseStatement(session, sql), requestCatalog.getPlanCatalog(), parameters));
         }
         return plan;
     }
 
-    /** Returns the plan if that takes microseconds and does not block: the query has a template with a simple condition. */
+    private static Optional<StatementPlan.Query> tryPlanFromTemplate(
+            RequestCatalog requestCatalog, QueryTemplate template, @Nullable Object[] parameters) {
+        return requestCatalog.tryPlanQuery(catalog -> template.isCurrent(catalog)
+                ? Optional.of(template.planQuery(catalog, parameters, readCurrentTime()))
+                : Optional.empty());
+    }
+
+    /**
+     * Returns the plan if that takes microseconds and does not block: the query has a template with a simple condition. The caller
+     * passes an error of its execution to {@link RequestCatalog#needsNewPlan}.
+     */
     public Optional<StatementPlan.Query> tryPlanQuery(
-            Session session, String sql, @Nullable Object[] parameters, Predicate<String> isTableCached) {
-        SessionCatalog catalog = new SessionCatalog(session);
+            Session session,
+            RequestCatalog catalog,
+            String sql,
+            @Nullable Object[] parameters,
+            Predicate<String> isTableCached) {
         return Objects.requireNonNullElse(
                         templates.getIfPresent(new TemplateKey(session.tenantName(), sql)),
                         Optional.<QueryTemplate>empty())
-                .filter(template -> template.hasSimpleCondition()
-                        && isTableCached.test(template.getTableName())
-                        && template.isCurrent(catalog))
-                .map(template ->
-                        callWithTimeout(session, () -> template.planQuery(catalog, parameters, readCurrentTime())))
-                .filter(plan -> Replanning.checksTables(plan, catalog.getTableIds()));
+                .filter(template -> template.hasSimpleCondition() && isTableCached.test(template.getTableName()))
+                .flatMap(
+                        template -> callWithTimeout(session, () -> tryPlanFromTemplate(catalog, template, parameters)));
     }
 
     private static Instant readCurrentTime() {
@@ -202,13 +212,9 @@ public final class StatementCache {
     /** Applies {@code action} to the plan, and again to a new plan if a table turns out to have been dropped or altered. */
     public <T> T runQuery(
             Session session, String sql, @Nullable Object[] parameters, Function<StatementPlan.Query, T> action) {
-        return Replanning.repeatWhileStale(
-                session, () -> startStatement(session, sql, () -> action.apply(planQuery(session, sql, parameters))));
-    }
-
-    /** Returns whether a query that failed with {@code error} must be planned again, as {@link #runQuery} would. */
-    public static boolean needsNewPlan(RuntimeException error) {
-        return Replanning.isStale(error);
+        RequestCatalog catalog = new RequestCatalog(session);
+        return catalog.runRequest(
+                () -> startStatement(session, sql, () -> action.apply(planQuery(session, catalog, sql, parameters))));
     }
 
     /** Runs a query for each of {@code parameterRows} in turn, as its result is read. Each must have {@code columns}. */
@@ -230,13 +236,18 @@ public final class StatementCache {
 
     /** Evaluates an INSERT, UPDATE or DELETE without committing it, and returns the number of rows that it changes. */
     public long addToTransaction(Session session, Transaction transaction, String sql, @Nullable Object[] parameters) {
-        return startStatement(
-                session,
-                sql,
-                () -> transaction.addStatement(
-                        (StatementPlan.RowChanges)
-                                planStatement(session, sql, Collections.singletonList(parameters), readCurrentTime()),
-                        sql));
+        RequestCatalog catalog = new RequestCatalog(session);
+        long writeCount = transaction.getWriteCount();
+        return catalog.runRequest(
+                () -> startStatement(
+                        session,
+                        sql,
+                        () -> transaction.addStatement(
+                                (StatementPlan.RowChanges)
+                                        planStatement(session, catalog, sql, Collections.singletonList(parameters)),
+                                catalog,
+                                sql)),
+                () -> transaction.getWriteCount() == writeCount);
     }
 
     /** Runs a statement that changes a table once for each of {@code parameterRows}, and blocks until that is durable. */
@@ -281,12 +292,16 @@ public final class StatementCache {
                         requestId,
                         record -> session.warehouse().findLegacyRowCount(record, requestId))
                 : OptionalLong.empty();
+        if (legacyRowCount.isPresent()) {
+            // No leader has checked the token.
+            var _ = session.warehouse().readCatalog();
+        }
         return legacyRowCount.orElseGet(() -> new DmlExecution(
                         session,
                         rowQueues,
                         sql,
                         requestId == null ? null : caller.createWriteAttempt(session, requestId, tableName),
-                        () -> planStatement(session, sql, parameterRows, readCurrentTime()))
+                        catalog -> planStatement(session, catalog, sql, parameterRows))
                 .commitStatement());
     }
 }

@@ -3,7 +3,6 @@ package io.mergepool.frontend.statement;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import com.google.common.collect.Sets;
-import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ErrorReason;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
@@ -28,7 +27,6 @@ import io.mergepool.query.TableDefinition;
 import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.plan.TableStatistics;
 import io.mergepool.sql.plan.StatementPlan;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +74,7 @@ public final class Transaction implements AutoCloseable {
     }
 
     /** Evaluates {@code plan}, and returns the number of rows that it changes. */
-    long addStatement(StatementPlan.RowChanges plan, String sql) {
+    long addStatement(StatementPlan.RowChanges plan, RequestCatalog catalog, String sql) {
         try (RunningStatement statement = session.queries().registerStatement(session.caller(), sql)) {
             statement.startEvaluation();
             ReadTracker reads = new ReadTracker(null);
@@ -89,6 +87,8 @@ public final class Transaction implements AutoCloseable {
                                 + (long) Integer.BYTES * added.getSerializedSize());
                 readSet.setPosition(Math.min(readSet.getPosition(), added.getPosition()))
                         .addAllTables(added.getTablesList());
+            } else if (rowCount == 0) {
+                catalog.confirmPlan();
             }
             return rowCount;
         }
@@ -105,14 +105,7 @@ public final class Transaction implements AutoCloseable {
                 getChanges().commitChanges(null, request.build()).join();
             } catch (RuntimeException cause) {
                 MergepoolException error = GrpcErrors.toMergepoolException(cause);
-                throw error.getReason() == ErrorReason.STALE_CATALOG
-                        ? new MergepoolException(
-                                ErrorCode.RETRY_LATER,
-                                ErrorReason.CONFLICT,
-                                String.valueOf(error.getMessage()),
-                                error,
-                                Duration.ZERO)
-                        : error;
+                throw error.getReason() == ErrorReason.STALE_CATALOG ? RequestCatalog.createConflict(error) : error;
             }
         }
     }

@@ -149,7 +149,7 @@ public final class AdminGrpcService extends AdminServiceGrpc.AdminServiceImplBas
 
     private TableDefinition getTable(TableReference table) {
         TableDefinition definition =
-                tables.getTable(AdminAuthorization.authorizeTenant(table.getTenantName()), table.getTableName());
+                tables.readTable(AdminAuthorization.authorizeTenant(table.getTenantName()), table.getTableName());
         // The lookup may have read a catalog in which the name belongs to another tenant.
         AdminAuthorization.checkToken();
         return definition;

@@ -11,14 +11,14 @@ import io.mergepool.node.routing.Peers;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.CatalogEdit;
 import io.mergepool.protocol.CatalogTable;
+import io.mergepool.query.CatalogView;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.value.SqlErrors;
 import io.mergepool.shard.ShardHost;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Finds and edits a group's tables. Methods may block. */
@@ -61,7 +61,7 @@ public final class Tables {
                     .setMemberCount(catalog.getSnapshot().getMessage().getMembersCount());
         } else if (edit.hasAddColumn()) {
             // The lookup places the table, so that owners consume the edit's log entries. No table has the id 0.
-            prepared.setTableId(findTable(tenantName, edit.getTableName())
+            prepared.setTableId(findTable(log.readTenant(tenantName), tenantName, edit.getTableName())
                     .map(TableDefinition::tableId)
                     .orElse(0L));
         }
@@ -109,17 +109,18 @@ public final class Tables {
         }
     }
 
-    /** Looks the name up in this node's replica and, if it is absent there, in the current catalog. */
-    public Optional<TableDefinition> findTable(String tenantName, String tableName) {
-        catalog.checkLease();
-        Optional<CatalogSnapshot.Table> table = catalog.getSnapshot()
-                .findTable(tenantName, tableName)
-                .or(() -> readTenant(tenantName).findTable(tenantName, tableName));
-        table.ifPresent(this::awaitPlacement);
-        return table.map(CatalogSnapshot.Table::definition);
+    /** Throws UNAUTHENTICATED unless {@code snapshot} has the token of {@code caller}, which proves that the name is its tenant's. */
+    public CatalogView createView(CatalogSnapshot snapshot, TenantCredential caller) {
+        caller.checkToken(snapshot);
+        return new TenantCatalogView(this, snapshot, caller.tenantName());
     }
 
-    private void awaitPlacement(CatalogSnapshot.Table table) {
+    /** Completes with the current catalog of {@code caller}. */
+    public CompletableFuture<CatalogView> readView(TenantCredential caller) {
+        return log.refreshTenant(caller.tenantName()).thenApply(snapshot -> createView(snapshot, caller));
+    }
+
+    void awaitPlacement(CatalogSnapshot.Table table) {
         if (!isPlaced(catalog.getSnapshot(), table)) {
             reconciler.placeTable(table.definition().tenantName(), table.entry());
         }
@@ -129,27 +130,31 @@ public final class Tables {
         return snapshot.findPlacement(table.definition().tableId()).isPresent();
     }
 
-    /** Returns whether {@link #findTable} would return without blocking. */
+    /** Returns whether a lookup in {@code snapshot} finds the table without blocking. */
     public static boolean isTableCached(CatalogSnapshot snapshot, String tenantName, String tableName) {
         return snapshot.findTable(tenantName, tableName)
                 .filter(table -> isPlaced(snapshot, table))
                 .isPresent();
     }
 
-    public TableDefinition getTable(String tenantName, String tableName) {
-        return findTable(tenantName, tableName).orElseThrow(() -> SqlErrors.createTableNotFound(tableName));
+    /** Looks the name up in the current catalog of whichever tenant has {@code tenantName}. */
+    public TableDefinition readTable(String tenantName, String tableName) {
+        catalog.checkLease();
+        return findTable(log.readTenant(tenantName), tenantName, tableName)
+                .or(() -> {
+                    // This node may know only an earlier tenant of that name, or none.
+                    var _ = catalog.readSnapshot();
+                    return findTable(log.readTenant(tenantName), tenantName, tableName);
+                })
+                .orElseThrow(() -> SqlErrors.createTableNotFound(tableName));
+    }
+
+    private Optional<TableDefinition> findTable(CatalogSnapshot snapshot, String tenantName, String tableName) {
+        return new TenantCatalogView(this, snapshot, tenantName).findTable(tableName);
     }
 
     /** Returns a snapshot with the tenant's current catalog. */
     public CatalogSnapshot readTenant(String tenantName) {
         return log.readTenant(tenantName);
-    }
-
-    public List<TableDefinition> listTables(String tenantName) {
-        return readTenant(tenantName).listTables().stream()
-                .map(CatalogSnapshot.Table::definition)
-                .filter(table -> table.tenantName().equals(tenantName))
-                .sorted(Comparator.comparing(TableDefinition::name))
-                .toList();
     }
 }

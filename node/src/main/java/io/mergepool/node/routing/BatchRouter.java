@@ -73,12 +73,13 @@ public final class BatchRouter {
     }
 
     /** Returns a value of the tenant's deduplication index, or -1 if there is none. */
-    CompletableFuture<Long> queryIndex(String tenantName, IndexQuery.Builder query) {
-        CatalogTenant tenant = getTenant(tenantName);
+    CompletableFuture<Long> queryIndex(TenantCredential caller, IndexQuery.Builder query) {
+        CatalogSnapshot snapshot = catalog.getSnapshot();
+        caller.checkToken(snapshot);
         return host.queryIndex(
-                tenant.getHomeStreamIndex(),
-                query.setTenantName(tenantName)
-                        .setTenantId(tenant.getTenantId())
+                snapshot.getHomeStream(caller.tenantName()),
+                query.setTenantName(caller.tenantName())
+                        .setTenantId(caller.tenantId())
                         .build());
     }
 

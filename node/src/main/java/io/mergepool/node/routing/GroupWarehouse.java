@@ -20,6 +20,7 @@ import io.mergepool.protocol.RequestIdentity;
 import io.mergepool.protocol.ShardOperation;
 import io.mergepool.protocol.ShardResult;
 import io.mergepool.protocol.StatementRecord;
+import io.mergepool.query.CatalogView;
 import io.mergepool.query.ChangeSet;
 import io.mergepool.query.LedgerOutcomes;
 import io.mergepool.query.Session;
@@ -31,7 +32,6 @@ import io.mergepool.shard.ShardHost;
 import io.mergepool.shard.ledger.CommitRecords;
 import io.mergepool.shard.ledger.LedgerStates;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -104,18 +104,20 @@ public final class GroupWarehouse implements Warehouse {
     }
 
     @Override
-    public Optional<TableDefinition> findTable(String tenantName, String tableName) {
-        return checkLookup(tables.findTable(tenantName, tableName));
+    public CatalogView readCatalog() {
+        return Futures.awaitResult(startCatalogRead(), "read the catalog of tenant " + caller.tenantName());
     }
 
     @Override
-    public long getCatalogVersion() {
-        return catalog.getSnapshot().getCatalogVersion(caller.tenantName());
+    public CompletableFuture<CatalogView> startCatalogRead() {
+        catalog.checkLease();
+        return tables.readView(caller);
     }
 
     @Override
-    public long readCatalogVersion() {
-        return checkLookup(tables.readTenant(caller.tenantName()).getCatalogVersion(caller.tenantName()));
+    public CatalogView getUnconfirmedCatalog() {
+        catalog.checkLease();
+        return tables.createView(catalog.getSnapshot(), caller);
     }
 
     @Override
@@ -124,11 +126,6 @@ public final class GroupWarehouse implements Warehouse {
                 .flatMap(current -> current.entry().getFormerColumnsList().stream())
                 .map(Column::fromMessage)
                 .toList();
-    }
-
-    @Override
-    public List<TableDefinition> listTables(String tenantName) {
-        return checkLookup(tables.listTables(tenantName));
     }
 
     @Override
@@ -188,7 +185,7 @@ public final class GroupWarehouse implements Warehouse {
     public CompletableFuture<Boolean> isRequestLogged(RequestId requestId, RequestIdentity identity) {
         return batchRouter
                 .queryIndex(
-                        caller.tenantName(),
+                        caller,
                         IndexQuery.newBuilder()
                                 .setRequest(
                                         CommitRecords.createIdentity(requestId).mergeFrom(identity)))
@@ -199,7 +196,7 @@ public final class GroupWarehouse implements Warehouse {
     public CompletableFuture<OptionalLong> findLastStatementNumber(String tableName, String producerId) {
         return batchRouter
                 .queryIndex(
-                        caller.tenantName(),
+                        caller,
                         IndexQuery.newBuilder()
                                 .setLastBatchNumber(IndexQuery.LastBatchNumber.newBuilder()
                                         .setProducerHash(LedgerStates.hashProducerId(producerId))
@@ -215,7 +212,7 @@ public final class GroupWarehouse implements Warehouse {
                         table, copyOperation(ShardOperation.newBuilder().setProducerId(producerId), shardIndexes))
                 .thenCombine(
                         batchRouter.queryIndex(
-                                table.tenantName(),
+                                caller,
                                 IndexQuery.newBuilder()
                                         .setLastBatchNumber(IndexQuery.LastBatchNumber.newBuilder()
                                                 .setProducerHash(LedgerStates.hashProducerId(producerId))
