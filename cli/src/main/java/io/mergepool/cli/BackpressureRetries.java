@@ -21,8 +21,12 @@ final class BackpressureRetries implements RetryListener {
         delegate.handleRetry(error, delay);
     }
 
-    /** Throws a final error, or UNAVAILABLE after a whole retry timeout without a RETRY_LATER. */
+    /**
+     * Throws a final error if no attempt can have committed, and otherwise UNAVAILABLE. That also follows a whole retry timeout
+     * without a RETRY_LATER.
+     */
     void runRequest(Runnable request) {
+        boolean hasUnknownOutcome = false;
         while (true) {
             hasRefusedAttempt = false;
             try {
@@ -32,8 +36,15 @@ final class BackpressureRetries implements RetryListener {
                 // The client reports UNAVAILABLE if one attempt had that code, even if nodes refused all the others.
                 if (error.getCode() != ErrorCode.RETRY_LATER
                         && !(error.getCode() == ErrorCode.UNAVAILABLE && hasRefusedAttempt)) {
-                    throw error;
+                    throw hasUnknownOutcome && error.getCode() != ErrorCode.UNAVAILABLE
+                            ? new MergepoolException(
+                                    ErrorCode.UNAVAILABLE,
+                                    "The outcome of an earlier attempt is unknown, and the latest failed with %s: %s"
+                                            .formatted(error.getCode(), error.getMessage()),
+                                    error)
+                            : error;
                 }
+                hasUnknownOutcome |= error.getCode() == ErrorCode.UNAVAILABLE;
                 Uninterruptibles.sleepUninterruptibly(error.getRetryAfter());
             }
         }

@@ -9,6 +9,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.ValueLimits;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -76,6 +77,7 @@ final class LoadCommand implements Callable<Integer> {
         }
         long startNanos = System.nanoTime();
         long rowCount;
+        long storedRowCount;
         Thread interruptReporter =
                 new Thread(() -> spec.commandLine().getErr().println("\nInterrupted. " + interruptedOutcome));
         Runtime.getRuntime().addShutdownHook(interruptReporter);
@@ -85,21 +87,27 @@ final class LoadCommand implements Callable<Integer> {
                 MergepoolClient client = connection.connectAsTenant(tenantName).withRetryListener(retries)) {
             try (StagedRows rows = stageFiles(client, bar)) {
                 rowCount = rows.getRowCount();
-                sendRows(new LoadSender(
+                LoadRequests requests = new LoadRequests(
                         client,
                         retries,
                         tableName,
                         rows,
-                        sentRowCount -> showSentRows(bar, sentRowCount, rows.getRowCount())));
+                        sentRowCount -> showSentRows(bar, sentRowCount, rows.getRowCount()));
+                storedRowCount = sendRows(new LoadSender(requests, paths));
             }
         } finally {
             Runtime.getRuntime().removeShutdownHook(interruptReporter);
         }
-        spec.commandLine()
-                .getOut()
-                .printf(
-                        "Loaded %d rows into %s in %.1f s%n",
-                        rowCount, tableName, (System.nanoTime() - startNanos) / 1e9);
+        PrintWriter output = spec.commandLine().getOut();
+        if (storedRowCount == 0 && rowCount > 0) {
+            output.printf(
+                    "Stored nothing: an earlier run with this --producer-id has loaded these %d rows into %s. To store them again, pass another id%n",
+                    rowCount, tableName);
+        } else {
+            output.printf(
+                    "Loaded %d rows into %s in %.1f s%n",
+                    storedRowCount, tableName, (System.nanoTime() - startNanos) / 1e9);
+        }
         return 0;
     }
 
@@ -139,10 +147,10 @@ final class LoadCommand implements Callable<Integer> {
                 sentRowCount == rowCount ? "committing" : "%d of %d rows sent".formatted(sentRowCount, rowCount));
     }
 
-    private void sendRows(LoadSender sender) throws IOException {
+    private long sendRows(LoadSender sender) throws IOException {
         interruptedOutcome = UNKNOWN_OUTCOME;
         try {
-            sender.sendRows(producerId);
+            return sender.sendRows(producerId);
         } catch (MergepoolException error) {
             String outcome = error.getCode() == ErrorCode.UNAVAILABLE ? UNKNOWN_OUTCOME : NO_ROWS_OUTCOME;
             throw new MergepoolException(error.getCode(), error.getMessage() + ". " + outcome, error);

@@ -50,4 +50,16 @@ class BackpressureRetriesTest {
                 }))
                 .hasMessage("after a refusal");
     }
+
+    @Test
+    void finalErrorAfterUnknownOutcomeOfEarlierRoundIsUnavailable() {
+        assertThatThrownBy(() -> retries.runRequest(() -> failAfterRefusal(
+                        switch (++callCount) {
+                            case 1 -> ErrorCode.UNAVAILABLE;
+                            case 2 -> ErrorCode.RETRY_LATER;
+                            default -> ErrorCode.UNAUTHENTICATED;
+                        })))
+                .matches(error -> MergepoolException.hasCode(error, ErrorCode.UNAVAILABLE))
+                .hasMessageContaining("UNAUTHENTICATED");
+    }
 }

@@ -138,7 +138,68 @@ class LoadRerunTest {
         assertThat(runSql(tenantName, "SELECT id FROM events")).isEqualTo("id\n");
     }
 
+    /** The batch size of 0.3.0 depended on the columns that the table had then. */
+    @Test
+    void recognizesRepeatOfPreviousReleaseWhateverItsBatchSize() throws IOException {
+        String tenantName = createEventsWithDroppedColumns(0, 0);
+        Path file = Files.writeString(directory.resolve("events.csv"), "id\n" + "1\n".repeat(120_000));
+        sendBatchesOfPreviousRelease(tenantName, file, 50_000);
+        runSql(tenantName, "DELETE FROM events WHERE id = 1");
+
+        assertThat(loadEvents(tenantName, file)).startsWith("Stored nothing");
+        assertThat(runSql(tenantName, "SELECT id FROM events")).isEqualTo("id\n");
+    }
+
+    @Test
+    void completesInterruptedLoadOfPreviousRelease() throws IOException {
+        String tenantName = createEventsWithDroppedColumns(0, 0);
+        Path file =
+                Files.writeString(directory.resolve("events.csv"), "id\n" + "1\n".repeat(1024) + "2\n".repeat(2000));
+        sendBatchesOfPreviousRelease(tenantName, file, 1024, 1);
+        runSql(tenantName, "DELETE FROM events WHERE id = 1");
+
+        assertThat(loadEvents(tenantName, file)).startsWith("Loaded 2000 rows");
+        assertThat(runSql(tenantName, "SELECT id FROM events; DELETE FROM events"))
+                .startsWith("id\n2\n");
+        assertThat(loadEvents(tenantName, file)).startsWith("Stored nothing");
+        assertThat(runSql(tenantName, "SELECT id FROM events")).isEqualTo("id\n");
+    }
+
+    @Test
+    void loadsFileThatWasEditedBack() throws IOException {
+        String tenantName = createEventsWithDroppedColumns(1, 0);
+        Path file = directory.resolve("events.csv");
+        for (int value : List.of(5, 0, 5)) {
+            Files.writeString(file, "id,c0\n1,%d\n".formatted(value));
+            assertThat(loadEvents(tenantName, file)).startsWith("Loaded 1 rows");
+        }
+        assertThat(runSql(tenantName, "SELECT c0 FROM events; DELETE FROM events"))
+                .startsWith("c0\n5\n");
+
+        assertThat(loadEvents(tenantName, Files.move(file, directory.resolve("moved.csv"))))
+                .startsWith("Stored nothing");
+        assertThat(runSql(tenantName, "SELECT c0 FROM events")).isEqualTo("c0\n");
+    }
+
+    @Test
+    void skipsEachOfSeveralFilesWithOneProducerId() throws IOException {
+        String tenantName = createEventsWithDroppedColumns(0, 0);
+        List<Path> files = List.of(
+                Files.writeString(directory.resolve("first.csv"), "id\n1\n"),
+                Files.writeString(directory.resolve("second.csv"), "id\n2\n"));
+        files.forEach(file -> loadEvents(tenantName, file));
+        runSql(tenantName, "TRUNCATE events");
+
+        files.forEach(file -> assertThat(loadEvents(tenantName, file)).startsWith("Stored nothing"));
+        assertThat(runSql(tenantName, "SELECT id FROM events")).isEqualTo("id\n");
+    }
+
     private void sendBatchesOfPreviousRelease(String tenantName, Path file, int batchRowCount) throws IOException {
+        sendBatchesOfPreviousRelease(tenantName, file, batchRowCount, Integer.MAX_VALUE);
+    }
+
+    private void sendBatchesOfPreviousRelease(String tenantName, Path file, int batchRowCount, int maxBatchCount)
+            throws IOException {
         try (MergepoolClient client = cluster.getLocalCluster()
                         .connect(cluster.getLocalCluster().loadTenantToken(tenantName));
                 StagedRows rows = new FileStager(
@@ -147,7 +208,9 @@ class LoadRerunTest {
             String producerId = rows.getRowCount() <= batchRowCount
                     ? "job"
                     : "load-" + Hashing.sha256().hashString(rows.computeContentHash() + "job", StandardCharsets.UTF_8);
-            for (long batchNumber = 1; rows.loadNextBatch(batchRowCount); batchNumber++) {
+            for (long batchNumber = 1;
+                    batchNumber <= maxBatchCount && rows.loadNextBatch(batchRowCount);
+                    batchNumber++) {
                 client.ingest("events", rows.getInputColumns(), producerId, batchNumber);
             }
         }
@@ -163,8 +226,9 @@ class LoadRerunTest {
         assertThat(runSql(tenantName, "SELECT id FROM events ORDER BY id")).isEqualTo("id\n1\n2\n");
     }
 
-    private void loadEvents(String tenantName, Path file) {
-        cluster.runCommand("load", "--tenant", tenantName, "--table=events", "--producer-id=job", file.toString())
+    private String loadEvents(String tenantName, Path file) {
+        return cluster.runCommand(
+                        "load", "--tenant", tenantName, "--table=events", "--producer-id=job", file.toString())
                 .requireOutput();
     }
 

@@ -10,7 +10,6 @@ import io.mergepool.cli.load.StagedRows;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.cluster.Role;
 import io.mergepool.common.PrivateFiles;
-import io.mergepool.testsupport.ExpectedFailure;
 import io.mergepool.testsupport.SlowTest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -177,7 +176,6 @@ class UserCommandsTest {
     }
 
     @Test
-    @ExpectedFailure("0.2.0 sent several batches under the value of --producer-id itself, not under a derived id")
     void recognizesRepeatOfLoadByPreviousRelease() throws IOException {
         String tenantName = cluster.createTenantWithOrders();
         loadAsPreviousRelease(tenantName, writeTwoBatches("new", "2026-11-11,0,shipped,\n"));
@@ -198,7 +196,6 @@ class UserCommandsTest {
     }
 
     @Test
-    @ExpectedFailure("0.2.0 sent wide rows in larger batches, so the rerun of its load is not a repeat")
     void recognizesRepeatOfWideRowsFromPreviousRelease() throws IOException {
         String tenantName = cluster.createTenantWithOrders();
         Path file = Files.writeString(

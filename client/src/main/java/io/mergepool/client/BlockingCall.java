@@ -107,10 +107,11 @@ final class BlockingCall<Q, R> implements AutoCloseable {
     }
 
     /**
-     * Takes each of {@code requests} when the server is ready for it, and waits for the end of the call. After an exception of
+     * Takes each of {@code requests} when the server is ready for it, and returns the last response of the call. After an exception of
      * {@code requests} the call is still open, and {@link #close} cancels it.
      */
-    void streamRequests(Iterator<Q> requests) {
+    @Nullable
+    R streamRequests(Iterator<Q> requests) {
         long startNanos = System.nanoTime();
         long requestBytes = 0;
         boolean isSuccessful = false;
@@ -126,8 +127,9 @@ final class BlockingCall<Q, R> implements AutoCloseable {
             if (!requests.hasNext()) {
                 endRequests();
             }
-            readLastResponse();
+            R response = readLastResponse();
             isSuccessful = true;
+            return response;
         } finally {
             connection.getActivity().recordRequestEnd(requestBytes, System.nanoTime() - startNanos, isSuccessful);
         }

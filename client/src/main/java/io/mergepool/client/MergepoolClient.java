@@ -1,7 +1,10 @@
 package io.mergepool.client;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.mergepool.common.BearerTokens;
@@ -9,6 +12,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.Identifiers;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.ProducerPool;
+import io.mergepool.common.RepeatSearches;
 import io.mergepool.common.TlsSettings;
 import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.CompactRequest;
@@ -17,9 +21,12 @@ import io.mergepool.protocol.ProducerReference;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.protocol.TableReference;
 import io.mergepool.protocol.VerificationResult;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +35,7 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.apache.arrow.flight.impl.Flight;
 import org.apache.arrow.flight.impl.FlightServiceGrpc;
+import org.apache.arrow.flight.sql.impl.FlightSql;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -278,17 +286,42 @@ public final class MergepoolClient implements AutoCloseable {
      */
     public void ingestBatches(
             String tableName, Schema schema, Iterable<VectorSchemaRoot> batches, String producerId, long batchNumber) {
-        Flight.FlightData schemaMessage = FlightMessages.createIngestCommand(
-                tableName, schema, FlightMessages.createIdOptions(producerId, batchNumber));
+        var _ = streamBatches(
+                tableName, schema, batches, FlightMessages.createIdOptions(producerId, batchNumber), true);
+    }
+
+    /**
+     * Stores nothing, and returns how many rows an ingest with this request id has committed: those of all {@code batches}, those of
+     * up to 256 leading ones, or 0. Returns -1 instead of 0 if a release before 0.4.0 may have used the id for other rows.
+     */
+    public long findRepeatedRowCount(
+            String tableName, Schema schema, Iterable<VectorSchemaRoot> batches, String producerId, long batchNumber) {
+        Map<String, String> options = new HashMap<>(FlightMessages.createIdOptions(producerId, batchNumber));
+        options.put(RepeatSearches.OPTION_NAME, "true");
+        Flight.PutResult result = streamBatches(tableName, schema, batches, options, false);
+        try {
+            return FlightSql.DoPutUpdateResult.parseFrom(result.getAppMetadata())
+                    .getRecordCount();
+        } catch (InvalidProtocolBufferException error) {
+            throw new UncheckedIOException("The server sent an invalid row count", error);
+        }
+    }
+
+    private Flight.PutResult streamBatches(
+            String tableName,
+            Schema schema,
+            Iterable<VectorSchemaRoot> batches,
+            Map<String, String> options,
+            boolean mayWrite) {
+        Flight.FlightData schemaMessage = FlightMessages.createIngestCommand(tableName, schema, options);
         Iterable<Flight.FlightData> messages = Iterables.concat(
                 List.of(schemaMessage),
                 Iterables.transform(batches, batch -> FlightMessages.createBatchMessage(schema, batch)));
-        retries.runRequest(() -> true, connection -> {
+        return retries.runRequest(() -> mayWrite, connection -> {
             try (BlockingCall<Flight.FlightData, Flight.PutResult> call = BlockingCall.open(
                     connection, FlightServiceGrpc.getDoPutMethod(), createAttemptHeaders(), responseTimeout)) {
-                call.streamRequests(messages.iterator());
+                return requireNonNull(call.streamRequests(messages.iterator()));
             }
-            return true;
         });
     }
 

@@ -152,11 +152,8 @@ public final class StagedRows implements AutoCloseable {
 
     /** Returns the row count at which a batch ends to fit in a node's memory with the table's current columns. */
     public long computeBatchRowLimit() {
-        return computeBatchRowLimit(Integer.parseInt(
-                batch.getSchema().getCustomMetadata().getOrDefault(SchemaMetadataKeys.DROPPED_COLUMN_COUNT, "0")));
-    }
-
-    public long computeBatchRowLimit(int droppedColumnCount) {
+        int droppedColumnCount = Integer.parseInt(
+                batch.getSchema().getCustomMetadata().getOrDefault(SchemaMetadataKeys.DROPPED_COLUMN_COUNT, "0"));
         // A decimal takes up to 16 bytes, so it counts as two values.
         long absentDecimalCount = batch.getFieldVectors().stream()
                 .filter(vector -> vector instanceof DecimalVector && absentColumnNames.contains(vector.getName()))
@@ -165,16 +162,14 @@ public final class StagedRows implements AutoCloseable {
         return Math.min(MAX_BATCH_ROW_COUNT, Math.ceilDiv(MAX_REQUEST_VALUE_COUNT, rowValueCount));
     }
 
-    /** Makes {@link #loadNextBatch} start at the first row. */
-    public void resetPosition() {
-        readPosition = 0;
+    /** Returns the byte offset of the chunk at which {@link #loadNextBatch} continues. */
+    public long getPosition() {
+        return readPosition;
     }
 
-    /** Call it before the first {@link #loadNextBatch}. */
-    public boolean fitsInOneBatch(long rowLimit) throws IOException {
-        boolean hasAllRows = !loadNextBatch(rowLimit) || batch.getRowCount() == rowCount;
-        resetPosition();
-        return hasAllRows;
+    /** @param position 0, or a result of {@link #getPosition} */
+    public void setPosition(long position) {
+        readPosition = position;
     }
 
     /** Appends chunks to an empty batch until it reaches {@code rowLimit} or a size limit. Returns false if none remain. */
