@@ -222,18 +222,42 @@ class LegacyRepeatTest {
         assertThat(group.listKeys()).noneMatch(key -> key.endsWith(".parquet"));
     }
 
-    /** Sends {@code batchCount} batches of 1,000 rows with n = 9. */
+    @Test
+    void searchFindsCommittedPrefixOrUsedNumberAndStoresNothing() throws IOException {
+        addStatement(0, 2, INCREMENT, 0);
+        startNode();
+
+        try (VectorSchemaRoot rows = createBatch(keys[0])) {
+            List<VectorSchemaRoot> batches = Collections.nCopies(3, rows);
+            assertThat(client.findRepeatedRowCount("t", rows.getSchema(), batches, "p", 2))
+                    .isEqualTo(-1);
+            assertThat(client.findRepeatedRowCount("t", rows.getSchema(), batches, "p", 3))
+                    .isZero();
+            assertThat(queryValues()).containsExactly(0L, 0L);
+
+            client.ingestBatches("t", rows.getSchema(), batches.subList(0, 2), "p", 2);
+            assertThat(client.findRepeatedRowCount("t", rows.getSchema(), batches, "p", 2))
+                    .isEqualTo(2000);
+        }
+    }
+
     private void ingestRows(int batchCount, long... rowKeys) {
-        BigIntVector keyColumn = new BigIntVector("k", client.getAllocator());
-        BigIntVector valueColumn = new BigIntVector("n", client.getAllocator());
-        try (VectorSchemaRoot rows = VectorSchemaRoot.of(keyColumn, valueColumn)) {
-            for (int index = 0; index < 1000; index++) {
-                keyColumn.setSafe(index, rowKeys[index % rowKeys.length]);
-                valueColumn.setSafe(index, 9);
-            }
-            rows.setRowCount(1000);
+        try (VectorSchemaRoot rows = createBatch(rowKeys)) {
             client.ingestBatches("t", rows.getSchema(), Collections.nCopies(batchCount, rows), "p", 1);
         }
+    }
+
+    /** Returns 1,000 rows with n = 9. */
+    private VectorSchemaRoot createBatch(long... rowKeys) {
+        BigIntVector keyColumn = new BigIntVector("k", client.getAllocator());
+        BigIntVector valueColumn = new BigIntVector("n", client.getAllocator());
+        VectorSchemaRoot rows = VectorSchemaRoot.of(keyColumn, valueColumn);
+        for (int index = 0; index < 1000; index++) {
+            keyColumn.setSafe(index, rowKeys[index % rowKeys.length]);
+            valueColumn.setSafe(index, 9);
+        }
+        rows.setRowCount(1000);
+        return rows;
     }
 
     @Test

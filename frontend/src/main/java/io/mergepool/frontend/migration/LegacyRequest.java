@@ -131,7 +131,9 @@ public final class LegacyRequest {
      */
     private void removeSelectedRows(ChangeSet changes) {
         LedgerOutcomes version1Outcomes = new LedgerOutcomes(
-                Maps.filterValues(outcomes.outcomes(), LedgerOutcome::getIsFormatVersion1), outcomes.errors());
+                Maps.filterValues(outcomes.outcomes(), LedgerOutcome::getIsFormatVersion1),
+                outcomes.hasReachedBatchNumber(),
+                outcomes.errors());
         long remainingCount = changes.retainShards(
                 shardIndex -> version1Outcomes.findOutcome(shardIndex).isEmpty());
         if (remainingCount > 0 && !version1Outcomes.outcomes().isEmpty()) {

@@ -10,6 +10,7 @@ import io.mergepool.query.Session;
 import io.mergepool.query.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -34,21 +35,25 @@ final class RepeatSearch {
         }
     }
 
-    /** Returns 0 if no prefix is committed. Blocks. */
+    /** If no prefix is committed, returns 0, or -1 if the ledger of a shard may have the id with other rows. Blocks. */
     long findRepeatedRowCount(Prefix allRows) {
         prefixes.add(allRows);
-        return prefixes.stream().distinct().map(this::findRowCount).toList().stream()
+        LongSummaryStatistics rowCounts = prefixes.stream().distinct().map(this::findRowCount).toList().stream()
                 .mapToLong(CompletableFuture::join)
-                .max()
-                .orElseThrow();
+                .summaryStatistics();
+        return rowCounts.getMax() > 0 ? rowCounts.getMax() : rowCounts.getMin();
     }
 
     private CompletableFuture<Long> findRowCount(Prefix prefix) {
         return session.warehouse()
                 .isRequestLogged(prefix.requestId(), prefix.identity())
                 .thenCombine(
-                        session.warehouse().findLedgerOutcomes(table, prefix.requestId()),
-                        (isLogged, outcomes) -> isLogged || hasEqualContent(outcomes) ? prefix.rowCount() : 0);
+                        session.warehouse().findLedgerOutcomes(table, prefix.requestId()), (isLogged, outcomes) -> {
+                            if (isLogged || hasEqualContent(outcomes)) {
+                                return prefix.rowCount();
+                            }
+                            return outcomes.hasReachedBatchNumber() ? -1L : 0L;
+                        });
     }
 
     /** Format version 1 stored no fingerprints, so neither its entries nor its refusals identify a content. */

@@ -55,10 +55,11 @@ public final class ShardLedgers {
         List<ShardOperation> operations = IntStream.range(0, table.shardCount())
                 .mapToObj(shardIndex -> operation.setShardIndex(shardIndex).build())
                 .toList();
-        return router.tryExecuteOperations(table, operations).thenApply(results -> combineResults(producer, results));
+        return router.tryExecuteOperations(table, operations)
+                .thenApply(results -> combineResults(producer, requestId.getBatchNumber(), results));
     }
 
-    private LedgerOutcomes combineResults(ProducerKey producer, Map<Integer, ShardResult> results) {
+    private LedgerOutcomes combineResults(ProducerKey producer, long batchNumber, Map<Integer, ShardResult> results) {
         Map<Integer, LedgerOutcome> outcomes = new HashMap<>();
         Map<Integer, MergepoolException> errors = new HashMap<>();
         results.forEach((shardIndex, result) -> {
@@ -74,7 +75,10 @@ public final class ShardLedgers {
                     producer,
                     results.values().stream().map(ShardResult::getLedgerOutcome).toList());
         }
-        return new LedgerOutcomes(outcomes, errors);
+        boolean hasReachedBatchNumber = results.values().stream()
+                .anyMatch(result ->
+                        result.hasLedgerOutcome() && result.getLedgerOutcome().getLastBatchNumber() >= batchNumber);
+        return new LedgerOutcomes(outcomes, hasReachedBatchNumber, errors);
     }
 
     private void cacheAnswers(ProducerKey producer, List<LedgerOutcome> answers) {
