@@ -162,6 +162,10 @@ final class DmlExecution {
             long rowCount = evaluator.evaluatePlan(plan);
             CommitRequest.Builder request =
                     createRequest(legacy.removeAppliedRows(changes, rowCount, reads.hasReads()));
+            if (plan instanceof StatementPlan.Insert insert && insert.isPositional()) {
+                request.getCatalogPreconditionBuilder()
+                        .addPositionalTableIds(plan.table().tableId());
+            }
             if (rowCount == 0) {
                 // The statement takes effect at its snapshot, like a query.
                 releasePriority(policy);

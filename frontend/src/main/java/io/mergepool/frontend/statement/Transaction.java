@@ -28,6 +28,7 @@ import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.plan.TableStatistics;
 import io.mergepool.sql.plan.StatementPlan;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,6 +47,7 @@ public final class Transaction implements AutoCloseable {
     private final Session session;
     private final Map<Long, WrittenKeys> writtenKeysByTableId = new HashMap<>();
     private final ReadSet.Builder readSet = ReadSet.newBuilder().setPosition(Long.MAX_VALUE);
+    private final Set<Long> positionalTableIds = new HashSet<>();
     private @Nullable TrackedChanges changes;
     private long writeCount;
 
@@ -79,6 +81,9 @@ public final class Transaction implements AutoCloseable {
             statement.startEvaluation();
             ReadTracker reads = new ReadTracker(null);
             long rowCount = new ChangeEvaluator(session, statement, reads, getChanges()).evaluatePlan(plan);
+            if (plan instanceof StatementPlan.Insert insert && insert.isPositional()) {
+                positionalTableIds.add(plan.table().tableId());
+            }
             if (reads.hasReads()) {
                 ReadSet added = reads.toReadSet();
                 getChanges()
@@ -98,6 +103,7 @@ public final class Transaction implements AutoCloseable {
     public void commitChanges() {
         if (writeCount > 0) {
             CommitRequest.Builder request = CommitRequest.newBuilder();
+            request.getCatalogPreconditionBuilder().addAllPositionalTableIds(positionalTableIds);
             if (readSet.getPosition() != Long.MAX_VALUE) {
                 request.setReadSet(readSet);
             }

@@ -157,7 +157,13 @@ public final class BatchRouter {
         CatalogPrecondition.Builder precondition = CatalogPrecondition.newBuilder()
                 .setTokenHash(caller.tokenHash())
                 .setCatalogVersion(snapshot.getCatalogVersion(caller.tenantName()));
-        tables.forEach(snapshot::checkNames);
+        for (TableDefinition table : tables) {
+            snapshot.checkNames(table);
+            if (request.getCatalogPrecondition().getPositionalTableIdsList().contains(table.tableId())) {
+                snapshot.checkDefinition(table.tableId(), table.version());
+                precondition.addPositionalTableIds(table.tableId());
+            }
+        }
         List<TableRead> reads = request.getReadSet().getTablesList();
         reads.forEach(read -> snapshot.checkDefinition(read.getTableId(), read.getTableVersion()));
         return precondition

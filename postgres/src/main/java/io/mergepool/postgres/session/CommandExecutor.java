@@ -2,7 +2,6 @@ package io.mergepool.postgres.session;
 
 import static io.mergepool.query.value.SqlErrors.createUnsupported;
 
-import io.mergepool.common.Identifiers;
 import io.mergepool.frontend.statement.SqlServices;
 import io.mergepool.frontend.statement.StatementCaller;
 import io.mergepool.frontend.statement.Transaction;
@@ -236,10 +235,9 @@ record CommandExecutor(
 
     CopyLoader startCopy(SqlCommand.CopyIn copy) {
         block.checkWritable();
-        // Unlike findTable, listTables never returns a stale definition, and the data cannot be read twice.
-        TableDefinition table = session.warehouse().listTables(session.tenantName()).stream()
-                .filter(candidate -> Identifiers.isSameName(candidate.name(), copy.tableName()))
-                .findFirst()
+        TableDefinition table = session.warehouse()
+                .readCatalog()
+                .findTable(copy.tableName())
                 .orElseThrow(() -> SqlErrors.createTableNotFound(copy.tableName()));
         List<Integer> columnIndexes = copy.columnNames().isEmpty()
                 ? table.schema().listVisibleIndexes()

@@ -34,15 +34,22 @@ public final class CatalogPreconditions {
                         .formatted(table.getName()));
             }
         }
+        for (long tableId : precondition.getPositionalTableIdsList()) {
+            checkDefinition(getTable(tenant, tableId), plannedVersion);
+        }
         for (long tableId : precondition.getReadTableIdsList()) {
             TenantTable table = getTable(tenant, tableId);
-            if (table.getDefinitionVersion() > plannedVersion) {
-                throw createStaleError("Table %s was altered during the statement".formatted(table.getName()));
-            }
+            checkDefinition(table, plannedVersion);
             if (table.getGeneration() > plannedVersion) {
                 throw createStaleError(
                         "Partitions of table %s were removed during the statement".formatted(table.getName()));
             }
+        }
+    }
+
+    private static void checkDefinition(TenantTable table, long plannedVersion) {
+        if (table.getDefinitionVersion() > plannedVersion) {
+            throw createStaleError("Table %s was altered during the statement".formatted(table.getName()));
         }
     }
 

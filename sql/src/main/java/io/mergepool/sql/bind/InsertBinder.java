@@ -50,6 +50,7 @@ final class InsertBinder {
     private final List<Expression> nullRow;
     private final List<Integer> columnIndexes;
     private final ExpressionBinder expressions;
+    private final boolean isPositional;
     private boolean hasBoundWholeList;
 
     InsertBinder(BindContext context, StatementSyntax.Insert insert) {
@@ -60,7 +61,8 @@ final class InsertBinder {
         types = table.schema().getColumnTypes();
         nullRow =
                 types.stream().<Expression>map(type -> new Constant(null, type)).toList();
-        columnIndexes = insert.columnNames().isEmpty()
+        isPositional = insert.columnNames().isEmpty();
+        columnIndexes = isPositional
                 ? table.schema().listVisibleIndexes()
                 : ColumnNames.resolveColumns(table, insert.columnNames());
     }
@@ -100,7 +102,8 @@ final class InsertBinder {
                 return chunk.plan();
             }
         };
-        return new StatementPlan.Insert(hideUnusedColumns(firstPlan), Iterables.concat(List.of(firstPlan), laterPlans));
+        return new StatementPlan.Insert(
+                hideUnusedColumns(firstPlan), Iterables.concat(List.of(firstPlan), laterPlans), isPositional);
     }
 
     /** An omitted nullable column is NULL under any name. One that is NOT NULL keeps its name for the error message. */

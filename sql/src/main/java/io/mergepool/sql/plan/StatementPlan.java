@@ -25,8 +25,9 @@ public sealed interface StatementPlan {
      * INSERT with VALUES or a query.
      *
      * @param sources plans for whole rows in the table's types, in order. Each is planned when it is requested
+     * @param isPositional whether it has no list of columns, so that a new column makes it invalid
      */
-    record Insert(TableDefinition table, Iterable<PlanNode> sources) implements RowChanges {}
+    record Insert(TableDefinition table, Iterable<PlanNode> sources, boolean isPositional) implements RowChanges {}
 
     /**
      * An UPDATE or DELETE of one key, or with several rows of parameters, that reads only the rows that it changes.
