@@ -124,6 +124,8 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [Calcite plans; our own operators run](sql-execution.md)
 - [One snapshot per shard for a query](query-snapshots.md)
 - [Exactly-once requests and statements](retries.md)
+- [Repeats of requests from before format version 4](legacy-repeats.md)
+- [The identity of a load](load-identity.md)
 - [UPDATE and DELETE that read other rows](keyed-mutations.md)
 - [Statements beside feeds](statements-beside-feeds.md)
 - [The removal of a lease's wait was not detected](lease-confirmation-removal.md)

@@ -14,8 +14,8 @@ then taken for the repeat of one with the `INT` 150. Every type but a name's fir
 **Rejected.** A hash of the received values would not match the fingerprints in stored ledgers, so every shard would have to look
 up two hashes for each request.
 
-**Cost.** An ingest with a request id converts a column once more for each earlier type of its name. Two requests with the same
-id count as equal if they differ only in a way that the earlier type does not keep, such as `'01'` and `'1'` for a former `INT`.
+**Cost.** An ingest with a request id converts a column once more for each earlier type of its name. Two requests that differ only in a way
+that the earlier type does not keep [counted as equal](ingest-of-other-text-counts-as-repeat.md).
 A table remembers 256 pairs, and none from before this fix.
 
 **Tests.** `RetriesTest.recognizesARepeatAfterItsColumnGetsOtherTypes` and `FormerColumnsTest`.
