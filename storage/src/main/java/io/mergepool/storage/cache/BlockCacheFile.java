@@ -44,6 +44,7 @@ final class BlockCacheFile implements CachedFile {
     /** The writer's tick count before which the warm-up skips this file. For the writer thread. */
     long warmUpTickCount;
 
+    private final BlockMask mask;
     private final BlockWriter writer;
     private final BlockFile blockFile;
     private final BlockFetcher fetcher;
@@ -54,6 +55,7 @@ final class BlockCacheFile implements CachedFile {
         this.firstIndexBlock = metadata.getKeyIndexOffset() == 0
                 ? table.getBlockCount()
                 : Math.clamp(metadata.getKeyIndexOffset() >> BLOCK_SHIFT, 0, table.getBlockCount());
+        this.mask = BlockMask.createMask(table, firstIndexBlock);
         this.writer = writer;
         this.blockFile = writer.blockFile;
         this.fetcher = fetcher;
@@ -149,7 +151,7 @@ final class BlockCacheFile implements CachedFile {
                 startDiskRead(ranges.positions[index], ranges.getLength(index));
             }
         }
-        boolean isRead = blockFile.tryReadRanges(ranges);
+        boolean isRead = blockFile.tryReadRanges(ranges, mask);
         VarHandle.acquireFence();
         isRead &= table.getRemovalCount() == removalCount;
         for (int index = 0; index < ranges.getCount() && !(isRead && areAllMapped); index++) {
@@ -159,17 +161,21 @@ final class BlockCacheFile implements CachedFile {
         }
     }
 
-    /** Sets the address of each range that is within one verified block, or else -1. Returns whether all have one. */
+    /** Sets the address of each range whose whole words are within one verified block, or else -1. Returns whether all have one. */
     private boolean locateRanges(RangeBatch ranges) {
         int tick = writer.getTick();
         boolean areAllMapped = true;
+
         for (int index = 0; index < ranges.getCount(); index++) {
             int blockIndex = (int) (ranges.positions[index] >> BLOCK_SHIFT);
             int start = (int) ranges.positions[index] & (BLOCK_BYTES - 1);
             long entry = table.getEntry(blockIndex);
-            if (entry == 0 || BlockTable.isUnverified(entry) || start + ranges.getLength(index) > BLOCK_BYTES) {
+            if (entry == 0
+                    || BlockTable.isUnverified(entry)
+                    || start + ((ranges.getLength(index) + Long.BYTES - 1) & -Long.BYTES) > BLOCK_BYTES) {
                 ranges.addresses[index] = -1;
                 areAllMapped = false;
+
                 continue;
             }
             if (BlockTable.getTick(entry) != tick) {
@@ -187,7 +193,7 @@ final class BlockCacheFile implements CachedFile {
         long entry = table.getEntry(blockIndex);
         int start = (int) position & (BLOCK_BYTES - 1);
         boolean isRead = BlockTable.getTick(entry) == writer.getTick()
-                ? tryReadMapping(BlockTable.getSlot(entry), start, target, offset, length)
+                ? tryReadMapping(blockIndex, BlockTable.getSlot(entry), start, target, offset, length)
                 : entry != 0 && tryReadFirstTime(blockIndex, entry, start, target, offset, length);
         VarHandle.acquireFence();
         return isRead && table.getRemovalCount() == removalCount;
@@ -223,6 +229,7 @@ final class BlockCacheFile implements CachedFile {
         int slot = BlockTable.getSlot(entry);
         if (shouldBypassPageCache(blockIndex, entry)
                 && blockFile.tryReadDirectly(slot, start, target, offset, length)) {
+            mask.toggleMask(BlockFile.getOffset(blockIndex) + start, target, offset, length);
             return true;
         }
         // A block that this process has written is still in memory, unless the cache exceeds it.
@@ -230,12 +237,14 @@ final class BlockCacheFile implements CachedFile {
                 && (BlockTable.isUnverified(entry) || writer.pageCachePolicy.prefetchesScans())) {
             blockFile.prefetchSlot(slot);
         }
-        return tryReadMapping(slot, start, target, offset, length);
+        return tryReadMapping(blockIndex, slot, start, target, offset, length);
     }
 
-    private boolean tryReadMapping(int slot, int start, byte[] target, int offset, int length) {
+    private boolean tryReadMapping(int blockIndex, int slot, int start, byte[] target, int offset, int length) {
         boolean isRead = blockFile.tryRead(slot, start, target, offset, length);
-        if (!isRead) {
+        if (isRead) {
+            mask.toggleMask(BlockFile.getOffset(blockIndex) + start, target, offset, length);
+        } else {
             evictBlocks();
         }
         return isRead;

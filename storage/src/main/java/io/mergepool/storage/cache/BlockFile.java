@@ -16,6 +16,7 @@ import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
@@ -48,6 +49,9 @@ final class BlockFile implements AutoCloseable {
 
     /** A rare byte value. If it survives a copy, the copy may have been skipped. */
     private static final byte UNCOPIED_MARKER = (byte) 0xd7;
+
+    private static final ValueLayout.OfLong WORD_LAYOUT =
+            ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
     private static final int HASH_BYTES = 16;
     private static final int DESCRIPTOR_BYTES = 32;
@@ -174,22 +178,35 @@ final class BlockFile implements AutoCloseable {
         var _ = Thread.holdsLock(BlockFile.class);
     }
 
-    /** Like {@link #tryRead}, for the ranges whose address, an offset in the file, is not negative. */
-    boolean tryReadRanges(RangeBatch ranges) {
+    /**
+     * Like {@link #tryRead}, for the ranges whose address, an offset in the file, is not negative. It unmasks
+     * them while it copies whole words, so it also changes up to 7 bytes after each range's copy, before it writes the next.
+     */
+    boolean tryReadRanges(RangeBatch ranges, BlockMask mask) {
         long[] addresses = ranges.addresses;
-        MemorySegment target = MemorySegment.ofArray(ranges.getData());
+        byte[] target = ranges.getData();
         try {
             touchRanges(ranges);
             for (int index = 0; index < ranges.getCount(); index++) {
                 if (addresses[index] >= 0) {
-                    MemorySegment.copy(
-                            mapping, addresses[index], target, ranges.targetOffsets[index], ranges.getLength(index));
+                    copyWords(
+                            addresses[index],
+                            mask.computeWord(ranges.positions[index]),
+                            target,
+                            ranges.targetOffsets[index],
+                            ranges.getLength(index));
                 }
             }
             throwPendingFault();
             return true;
         } catch (InternalError e) {
             return false;
+        }
+    }
+
+    private void copyWords(long address, long maskWord, byte[] target, int offset, int length) {
+        for (int index = 0; index < length; index += Long.BYTES) {
+            Bytes.setLong(target, offset + index, mapping.get(WORD_LAYOUT, address + index) ^ maskWord);
         }
     }
 

@@ -99,6 +99,11 @@ final class BlockTable {
         return blockIndex >= firstIndexBlock;
     }
 
+    /** For the writer thread, while the file is open. */
+    BlockMask createMask() {
+        return BlockMask.createMask(this, firstIndexBlock);
+    }
+
     /** Counts the blocks below {@code endBlock} that were read recently. */
     int countUsedBlocks(int endBlock) {
         return (int) IntStream.range(0, endBlock)

@@ -158,7 +158,12 @@ final class BlockWriter implements AutoCloseable {
                 int start = index * BLOCK_BYTES;
                 blockFile.writeSlots(
                         reservedSlots[index],
-                        ByteBuffer.wrap(data, offset + start, Math.min(length, endIndex * BLOCK_BYTES) - start),
+                        maskBlocks(
+                                table,
+                                firstBlock + index,
+                                data,
+                                offset + start,
+                                Math.min(length, endIndex * BLOCK_BYTES) - start),
                         descriptors.subList(index, endIndex),
                         isDirect);
                 for (; index < endIndex; index++) {
@@ -176,6 +181,18 @@ final class BlockWriter implements AutoCloseable {
             reportError(e);
         }
         return index == reservedSlots.length;
+    }
+
+    /** Leaves {@code data} unchanged, because readers of the download share it. */
+    private static ByteBuffer maskBlocks(BlockTable table, int firstBlock, byte[] data, int offset, int length) {
+        BlockMask mask = table.createMask();
+        long position = BlockFile.getOffset(firstBlock);
+        if (!mask.overlapsRange(position, length)) {
+            return ByteBuffer.wrap(data, offset, length);
+        }
+        byte[] maskedData = Arrays.copyOfRange(data, offset, offset + length);
+        mask.toggleMask(position, maskedData, 0, length);
+        return ByteBuffer.wrap(maskedData);
     }
 
     private void evictIndexBlocks(boolean isForNewFile) {

@@ -1,0 +1,105 @@
+package io.mergepool.storage.cache;
+
+import static io.mergepool.storage.cache.BlockFile.BLOCK_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergepool.format.Column;
+import io.mergepool.format.ColumnType;
+import io.mergepool.format.EncodedFile;
+import io.mergepool.format.TableSchema;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatchBuilder;
+import io.mergepool.format.parquet.BaseFiles;
+import io.mergepool.protocol.FileMetadata;
+import io.mergepool.storage.ShardTable;
+import io.mergepool.store.InMemoryObjectStore;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Slots keep the blocks of another file of the same layout, as after a failed writeback. */
+final class LostCacheWriteTest {
+    private static final int ROW_COUNT = 100_000;
+    private static final long FIRST_KEY = 1L << 44;
+    private static final TableSchema SCHEMA =
+            new TableSchema(List.of(new Column("id", ColumnType.BIGINT, false)), List.of(0), OptionalInt.empty());
+
+    private final InMemoryObjectStore bucket = new InMemoryObjectStore();
+
+    @TempDir
+    Path directory;
+
+    private static RowBatch createRows(long firstKey, IntStream ids) {
+        RowBatchBuilder rows = new RowBatchBuilder(SCHEMA.getColumnTypes());
+        ids.forEach(id -> rows.appendValues(List.of(firstKey + (long) id * id), false));
+        return rows.build();
+    }
+
+    private FileMetadata storeFile(String name, long firstKey, boolean hasIndexOffset) {
+        EncodedFile file = BaseFiles.write(
+                name,
+                SCHEMA,
+                createRows(firstKey, IntStream.range(0, ROW_COUNT)),
+                LongStream.rangeClosed(1, ROW_COUNT).toArray());
+        bucket.put(name, ByteBuffer.wrap(file.data())).join();
+        return hasIndexOffset
+                ? file.metadata()
+                : file.metadata().toBuilder().clearKeyIndexOffset().build();
+    }
+
+    /** Fills the slots in the order of the blocks. */
+    private BlockCache createCache(FileMetadata file) {
+        BlockWriter writer = BlockCache.createWriter(directory.resolve(file.getName()), 1L << 30);
+        BlockCache cache = new BlockCache(bucket, writer, Long.MAX_VALUE, /* pageCacheBytes= */ () -> 1L << 30);
+        CachedFile source = cache.openFile(file);
+        for (long position = 0; position < file.getSizeBytes(); position += BLOCK_BYTES) {
+            source.read(position, new byte[1], 0, 1);
+            while (((BlockCacheFile) source).table.getEntry((int) (position / BLOCK_BYTES)) == 0) {
+                writer.submitTask(() -> {}).join();
+            }
+        }
+        return cache;
+    }
+
+    private static void overwriteSlots(Path blocks, byte[] content) throws IOException {
+        try (FileChannel channel = FileChannel.open(blocks, StandardOpenOption.WRITE)) {
+            BlockFile.writeFully(channel, ByteBuffer.wrap(content), 0);
+        }
+    }
+
+    /** Before the open, the metadata is read from the other file too. Few writes read single filter blocks, and many whole filters. */
+    @ParameterizedTest
+    @CsvSource({"true, true, 3", "true, false, 3", "true, false, 20000", "false, true, 3"})
+    void supersedesStoredRows(boolean hasIndexOffset, boolean isLostBeforeOpen, int writeCount) throws IOException {
+        FileMetadata otherFile = storeFile("other", FIRST_KEY + (1L << 40), hasIndexOffset);
+        FileMetadata file = storeFile("own", FIRST_KEY, hasIndexOffset);
+        assertThat(file.getSizeBytes()).isEqualTo(otherFile.getSizeBytes());
+        createCache(otherFile).close();
+        byte[] otherBlocks = Files.readAllBytes(directory.resolve("other/blocks"));
+
+        try (BlockCache cache = createCache(file)) {
+            if (isLostBeforeOpen) {
+                overwriteSlots(directory.resolve("own/blocks"), otherBlocks);
+            }
+            try (ShardTable table = ShardTable.open(SCHEMA, List.of(file), cache)) {
+                if (!isLostBeforeOpen) {
+                    overwriteSlots(directory.resolve("own/blocks"), otherBlocks);
+                }
+                table.publish(table.prepare(createRows(FIRST_KEY, IntStream.range(0, writeCount))), ROW_COUNT + 1);
+                table.resolveVisibility();
+
+                assertThat(table.getLiveRowCount()).isEqualTo(ROW_COUNT);
+            }
+        }
+    }
+}
