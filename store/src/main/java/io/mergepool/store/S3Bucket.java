@@ -1,5 +1,6 @@
 package io.mergepool.store;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.EncodingType;
@@ -213,10 +215,10 @@ final class S3Bucket implements ObjectStore, AutoCloseable {
                     ListObjectsV2Request.builder().bucket(bucket).prefix(prefix).encodingType(EncodingType.URL);
             while (true) {
                 ListObjectsV2Response page =
-                        executeRequest("list", prefix, client -> client.listObjectsV2(builder.build()));
+                        executeRequest("list", prefix, client -> checkPage(client.listObjectsV2(builder.build())));
                 page.contents().forEach(object -> summaries.add(new ObjectSummary(object.key(), object.size())));
                 // A short or empty page may still be truncated.
-                if (!Boolean.TRUE.equals(page.isTruncated())) {
+                if (!page.isTruncated()) {
                     // A directory bucket lists in no order.
                     summaries.sort(Comparator.comparing(ObjectSummary::key, ObjectKeys.ORDER));
                     return summaries;
@@ -224,6 +226,15 @@ final class S3Bucket implements ObjectStore, AutoCloseable {
                 builder.continuationToken(page.nextContinuationToken());
             }
         });
+    }
+
+    /** A response with status 200 need not be a listing, and the SDK parses an empty body as a page without fields. */
+    private static ListObjectsV2Response checkPage(ListObjectsV2Response page) {
+        if (page.isTruncated() == null || (page.isTruncated() && Strings.isNullOrEmpty(page.nextContinuationToken()))) {
+            throw SdkClientException.create(
+                    "The listing lacks IsTruncated or NextContinuationToken: IsTruncated=" + page.isTruncated());
+        }
+        return page;
     }
 
     @Override

@@ -44,6 +44,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.WebIdentityTokenFileCredentialsProvider;
@@ -271,6 +272,23 @@ final class S3ObjectStoreTest {
 
         assertThat(store.list("a").join()).containsExactly(new ObjectStore.ObjectSummary("a b+", 3));
         assertThat(requests.getLast().query()).contains("continuation-token=next");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "<ListBucketResult/>",
+                "<html><body>OK</body></html>",
+                "<ListBucketResult><IsTruncated>true</IsTruncated><Contents><Key>a</Key><Size>3</Size></Contents></ListBucketResult>"
+            })
+    void repeatsListingAfterIncompletePage(String body) {
+        addResponse(200, body);
+        addResponse(
+                200,
+                "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>a</Key><Size>3</Size></Contents></ListBucketResult>");
+
+        assertThat(store.list("a").join()).containsExactly(new ObjectStore.ObjectSummary("a", 3));
     }
 
     @Test
