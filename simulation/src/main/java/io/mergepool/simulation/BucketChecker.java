@@ -390,8 +390,9 @@ final class BucketChecker implements SimulatedBucket.Listener {
 
     /** An idle log stream keeps its record, one checkpoint without rows, and the index and catalog parts that this names. */
     private boolean isStreamState(String key) {
-        if (!key.contains("/wal/") || key.endsWith("/leader")) {
-            return key.endsWith("/leader");
+        boolean isRecord = key.matches(".*/leader(\\.copy)?");
+        if (!key.contains("/wal/") || isRecord) {
+            return isRecord;
         }
         String recordKey = key.replaceFirst("/(slots|copies|index|catalog)/.*", "/leader");
         long startSlot = StoredMessages.decodeMessage(

@@ -21,6 +21,7 @@ import java.util.function.ObjLongConsumer;
 final class LogChecker implements SimulatedBucket.Listener {
     private final Simulator simulator;
     private final Map<String, LogSlot> uncheckedSlotsByKey = new HashMap<>();
+    private final Map<StreamRecord, String> firstKeysByRecord = new HashMap<>();
     private final Set<ShardId> shardsWithCredit = new HashSet<>();
     private StreamRecord previousRecord = StreamRecord.getDefaultInstance();
     private ObjLongConsumer<LogSlot> slotHandler = (_, _) -> {};
@@ -42,18 +43,27 @@ final class LogChecker implements SimulatedBucket.Listener {
             if (body.length > StoredMessages.FENCE_BYTES) {
                 uncheckedSlotsByKey.putIfAbsent(slotKey, SlotCodec.decodeSlot(key, body));
             }
-        } else if (key.equals(LogDamage.RECORD_KEY)) {
-            StreamRecord record = StoredMessages.decodeMessage(key, body, StreamRecord.parser());
-            if (findTerm(record, Long.MAX_VALUE) < findTerm(previousRecord, Long.MAX_VALUE)) {
-                // LogDamage has rolled the record back.
-                return;
+        } else if (LogDamage.isRecordKey(key)) {
+            StreamRecord record = StoredMessages.decodeMessage(LogDamage.RECORD_KEY, body, StreamRecord.parser());
+            // An edit takes effect with its write to the second object, which may follow the first write of the next
+            // edit.
+            String firstKey = firstKeysByRecord.putIfAbsent(record, key);
+            if (firstKey != null && !firstKey.equals(key)) {
+                handleRecord(record);
             }
-            // A trim removes the segments of the slots that it reports as committed.
-            for (; nextSlot < record.getCommittedEndSlot(); nextSlot++) {
-                checkSlot(uncheckedSlotsByKey.getOrDefault(getSlotKey(nextSlot), LogSlot.getDefaultInstance()));
-            }
-            previousRecord = record;
         }
+    }
+
+    private void handleRecord(StreamRecord record) {
+        if (record.getVersion() < previousRecord.getVersion()) {
+            // A test has rolled the log back.
+            return;
+        }
+        // A trim removes the segments of the slots that it reports as committed.
+        for (; nextSlot < record.getCommittedEndSlot(); nextSlot++) {
+            checkSlot(uncheckedSlotsByKey.getOrDefault(getSlotKey(nextSlot), LogSlot.getDefaultInstance()));
+        }
+        previousRecord = record;
     }
 
     @Override

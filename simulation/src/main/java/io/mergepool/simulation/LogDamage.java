@@ -12,6 +12,7 @@ import io.mergepool.store.StoredMessages;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,11 +21,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** Loses, damages or rolls back the record or one slot of the first log stream at a time, and later restores it as an operator would. */
+/** Loses, damages or rolls back the record or one slot of the first log stream at a time. It later restores a slot as an operator would. */
 final class LogDamage implements SimulatedBucket.Listener {
     private static final int STREAM_INDEX = 0;
     private static final String PREFIX = BucketLayout.getStreamPrefix(SimulatedCluster.GROUP_NAME, STREAM_INDEX);
     static final String RECORD_KEY = PREFIX + "leader";
+    static final String RECORD_COPY_KEY = RECORD_KEY + ".copy";
     static final String SLOT_PREFIX = PREFIX + "slots/";
     static final String COPY_PREFIX = PREFIX + "copies/";
 
@@ -54,9 +56,19 @@ final class LogDamage implements SimulatedBucket.Listener {
         return key.replace(COPY_PREFIX, SLOT_PREFIX);
     }
 
+    static boolean isRecordKey(String key) {
+        return key.equals(RECORD_KEY) || key.equals(RECORD_COPY_KEY);
+    }
+
+    private boolean isRecordEqualToCopy() {
+        return Arrays.equals(
+                bucket.readObject(RECORD_KEY).orElse(null),
+                bucket.readObject(RECORD_COPY_KEY).orElse(null));
+    }
+
     @Override
     public void handleWrite(String key, byte[] body) {
-        if (key.equals(RECORD_KEY) && !isDamaged) {
+        if (key.equals(RECORD_KEY)) {
             records.add(StoredMessages.decodeMessage(key, body, StreamRecord.parser()));
         } else if (key.endsWith("/manifest")) {
             Manifest manifest = StoredMessages.decodeMessage(key, body, Manifest.parser());
@@ -115,8 +127,8 @@ final class LogDamage implements SimulatedBucket.Listener {
             return;
         }
         switch (simulator.random.nextInt(6)) {
-            case 0 -> replaceObjects(List.of(RECORD_KEY), Optional.empty(), duration);
-            case 1 -> rollBackRecord(slotKeys.getLast(), duration);
+            case 0 -> damageRecord(drawDamagedContent());
+            case 1 -> rollBackRecord(slotKeys.getLast());
             default -> damageSlot(slotKeys, duration);
         }
     }
@@ -129,13 +141,21 @@ final class LogDamage implements SimulatedBucket.Listener {
                 .ifPresent(key -> replaceObjects(List.of(key), drawDamagedContent(), duration));
     }
 
-    private void rollBackRecord(String lastSlotKey, Duration duration) {
+    /** Replaces either the record or its copy, which no request may notice. */
+    private void damageRecord(Optional<byte[]> content) {
+        if (isRecordEqualToCopy()) {
+            String key = simulator.drawBoolean(0.7) ? RECORD_KEY : RECORD_COPY_KEY;
+            simulator.recordEvent("log damaged", key);
+            setObject(key, content);
+        }
+    }
+
+    private void rollBackRecord(String lastSlotKey) {
         long lastTerm = Long.parseLong(lastSlotKey.substring(SLOT_PREFIX.length(), lastSlotKey.lastIndexOf('-')), 16);
         records.reversed().stream()
                 .filter(record -> record.getTerm() < lastTerm)
                 .findFirst()
-                .ifPresent(record -> replaceObjects(
-                        List.of(RECORD_KEY), Optional.of(StoredMessages.encodeMessage(RECORD_KEY, record)), duration));
+                .ifPresent(record -> damageRecord(Optional.of(StoredMessages.encodeMessage(RECORD_KEY, record))));
     }
 
     /** Damages both objects of one of the last slots that the record or a later slot proves to be committed. */

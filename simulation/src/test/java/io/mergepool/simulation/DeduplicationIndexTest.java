@@ -187,7 +187,8 @@ class DeduplicationIndexTest {
     @Test
     void lostProducerRunRefusesNewProducerAndBlocksNoQuery() {
         writeBatches(0, CHECKPOINT_REQUEST_COUNT);
-        String name = readCheckpoint().getLedgers(0).getState().getProducerRuns(0).getName();
+        String name =
+                readCheckpoint().getLedgers(0).getState().getProducerRuns(0).getName();
         bucket.getContents().delete(List.of(name, name + ".copy")).join();
         script.restartOwner();
 

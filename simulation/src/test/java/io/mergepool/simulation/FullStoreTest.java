@@ -253,6 +253,8 @@ class FullStoreTest {
     void deletesTruncatedFilesAlthoughAFlushIsRefused() {
         script.upsertRows(1, 1);
         script.compactFully();
+        // The fault refuses the deletion of the merged delta file too.
+        script.waitUntil(() -> script.listStoredFiles().equals(script.getLiveNames()));
         script.createTable();
         refuseDeltaFiles();
         script.upsertRows(2, 2);

@@ -11,6 +11,7 @@ import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.Manifest;
+import io.mergepool.shard.BucketLayout;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
 import io.mergepool.simulation.SimulatedBucket.Request;
@@ -116,11 +117,10 @@ class LeaderFenceTest {
         for (long id = 2; id < 10; id++) {
             script.upsertRows(2, id);
         }
-        script.requestCompaction(false);
-        Manifest manifest = script.getManifest();
+        long nextSlot =
+                BucketLayout.parseSlot(bucket.listKeys(LogDamage.SLOT_PREFIX).getLast()) + 1;
 
-        CompletableFuture<?> append =
-                appendCloseEntry(manifest, 2, manifest.getLog().getNextSlot());
+        CompletableFuture<?> append = appendCloseEntry(script.getManifest(), 2, nextSlot);
         simulator.advanceTime(Duration.ofMillis(100));
         bucket.releaseHeldRequests();
 

@@ -1,6 +1,5 @@
 package io.mergepool.simulation;
 
-import io.mergepool.protocol.CommitOutcome;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static io.mergepool.simulation.ScriptedCluster.createRequestId;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +10,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.LedgerOutcome;
 import io.mergepool.protocol.ProducerState;
 import io.mergepool.protocol.ShardId;

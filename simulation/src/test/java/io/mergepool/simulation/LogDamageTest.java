@@ -1,5 +1,6 @@
 package io.mergepool.simulation;
 
+import static io.mergepool.simulation.LogDamage.RECORD_COPY_KEY;
 import static io.mergepool.simulation.LogDamage.RECORD_KEY;
 import static io.mergepool.simulation.LogDamage.SLOT_PREFIX;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
@@ -294,7 +295,7 @@ class LogDamageTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void reportsLossOfAdoptedSlotWhoseOtherKeyHoldsFence(boolean isCopyFenced) {
+    void survivesLossOfAdoptedSlotWhoseOtherKeyHeldFence(boolean isCopyFenced) {
         String slotKey = crashWithUnflushedRows(Duration.ZERO).getLast();
         String copyKey = LogDamage.getCopyKey(slotKey);
         script.putObject(
@@ -302,9 +303,12 @@ class LogDamageTest {
         script.acquireOnNewNode("successor");
         assertThat(script.queryRows()).isEqualTo(script.expectedRows);
         script.owner.process.kill();
-        String lostKey = isCopyFenced ? slotKey : copyKey;
+        assertThat(script.getLiveNames()).isEmpty();
 
-        assertFailsUntilRestored(lostKey, () -> deleteObjects(List.of(lostKey)));
+        deleteObjects(List.of(isCopyFenced ? slotKey : copyKey));
+        script.acquireOnNewNode("third");
+
+        script.verifyRows();
     }
 
     @Test
@@ -404,17 +408,44 @@ class LogDamageTest {
     }
 
     @Test
-    void reportsMissingRecord() {
+    void reportsMissingRecordAndCopy() {
         crashWithUnflushedRows(Duration.ZERO);
 
-        assertFailsUntilRestored(RECORD_KEY, () -> deleteObjects(List.of(RECORD_KEY)));
+        assertFailsUntilRestored(RECORD_KEY, () -> deleteObjects(List.of(RECORD_KEY, RECORD_COPY_KEY)));
     }
 
     @Test
-    void reportsDamagedRecord() {
+    void reportsDamagedRecordWithoutCopy() {
         crashWithUnflushedRows(Duration.ZERO);
+        deleteObjects(List.of(RECORD_COPY_KEY));
 
         assertFailsUntilRestored(RECORD_KEY, () -> script.putObject(RECORD_KEY, new byte[50]));
+    }
+
+    @DetectsRemoval(SafetyRule.OUTDATED_STREAM_RECORD_IS_REFUSED)
+    void reportsRecordThatIsRolledBackWithItsCopy() {
+        Map<String, byte[]> earlierRecords = readObjects(RECORD_KEY);
+        script.restartOwner();
+        SimulatedNode successor = script.startNode("successor");
+        crashWithUnflushedRows(Duration.ZERO);
+        earlierRecords.forEach(script::putObject);
+        script.owner = successor;
+
+        acquireShardRepeatedly();
+
+        assertThatThrownBy(script::queryRows).hasMessageContainingAll(RECORD_KEY, "newer than");
+    }
+
+    @Test
+    void refusesToStartOnRecordFromBackupOfFormatVersion4() {
+        byte[] earlierRecord = StoredMessages.encodeVersion4Message(readRecord());
+        script.restartOwner();
+        simulator.waitForResult(script.owner.host.stop());
+        script.putObject(RECORD_KEY, earlierRecord);
+        script.cluster.logDamage.expectDamage(RECORD_KEY);
+
+        assertThatThrownBy(() -> simulator.waitForResult(script.cluster.startNode("third").startup))
+                .hasMessageContainingAll(RECORD_KEY, "empty bucket");
     }
 
     @Test
@@ -702,7 +733,8 @@ class LogDamageTest {
     @ValueSource(booleans = {false, true})
     void servesNewShardAfterUnreadableStreamIsDeleted(boolean isRecordLost) {
         String slotKey = crashWithUnflushedRows(Duration.ZERO).get(ROW_COUNT - 2);
-        deleteObjects(isRecordLost ? List.of(RECORD_KEY) : List.of(slotKey, LogDamage.getCopyKey(slotKey)));
+        deleteObjects(
+                isRecordLost ? List.of(RECORD_KEY, RECORD_COPY_KEY) : List.of(slotKey, LogDamage.getCopyKey(slotKey)));
         assertFailsOnNewNode(isRecordLost ? RECORD_KEY : slotKey);
         ShardId failingShard = SHARD.toBuilder().setShardIndex(1).build();
         assertThatThrownBy(() -> script.createShard(failingShard, "tenant")).isInstanceOf(RuntimeException.class);

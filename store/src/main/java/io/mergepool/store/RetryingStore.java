@@ -198,7 +198,13 @@ public final class RetryingStore implements AutoCloseable {
      */
     public CompletableFuture<Optional<WriteResult>> createUnlessRefused(
             String key, byte[] body, TransferClass smallUploadClass) {
-        return retries.createRequest(() -> writeOnce(key, body, null, smallUploadClass)
+        return writeUnlessRefused(key, body, null, smallUploadClass);
+    }
+
+    /** Like {@link #createUnlessRefused}, with the {@code expectedEtag} of {@link #writeConditionally}. */
+    public CompletableFuture<Optional<WriteResult>> writeUnlessRefused(
+            String key, byte[] body, @Nullable String expectedEtag, TransferClass smallUploadClass) {
+        return retries.createRequest(() -> writeOnce(key, body, expectedEtag, smallUploadClass)
                         .thenApply(Optional::of)
                         .exceptionallyCompose(RetryingStore::ignoreRefusal))
                 .setHedging(writeHedging, body.length)

@@ -102,6 +102,11 @@ public final class StoredMessages {
         return !hasValidChecksum(body) || isMisplaced(key, body);
     }
 
+    /** Returns whether the intact {@code body} is of format version 5 or later. */
+    public static boolean isBoundToKey(byte[] body) {
+        return body[0] > LAST_VERSION_WITHOUT_KEY;
+    }
+
     private static boolean isMisplaced(String key, byte[] body) {
         return body[0] == FORMAT_VERSION
                 && (body.length < computeHeaderBytes(FORMAT_VERSION) + Integer.BYTES

@@ -105,13 +105,13 @@ public final class BucketAudit {
         }
         String recordKey = key.replaceFirst("/(slots|copies)/[^/]*$", "/leader");
         if (recordKey.equals(key)) {
-            return key.endsWith("/leader");
+            return key.matches(".*/leader(\\.copy)?");
         }
         boolean isStartSlot = readMessage(store, recordKey, StreamRecord.parser())
                 .filter(stream -> key.endsWith(HexFormat.of().toHexDigits(stream.getStartSlot())))
                 .isPresent();
         return isStartSlot
-                && readMessage(store, key, LogSlot.parser())
+                && readMessage(store, key.replaceFirst("/copies/(?=[^/]*$)", "/slots/"), LogSlot.parser())
                         .map(slot -> slot.getSectionsCount() + slot.getSectionRangesCount() == 0)
                         .orElse(true);
     }

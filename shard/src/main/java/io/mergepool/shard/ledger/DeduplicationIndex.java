@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.MultimapBuilder;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.CommitRecord;
+import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.IndexCheckpoint;
 import io.mergepool.protocol.IndexQuery;
 import io.mergepool.protocol.LedgerState;
@@ -219,8 +220,15 @@ public final class DeduplicationIndex {
         if (!checkpointName.isEmpty()) {
             names.add(checkpointName);
         }
-        ledgers.values().forEach(ledger -> names.addAll(ledger.listRunNames()));
+        listRunFiles().forEach(run -> names.add(run.getName()));
         return names;
+    }
+
+    /** Requires a loaded index. */
+    public List<FileMetadata> listRunFiles() {
+        return ledgers.values().stream()
+                .flatMap(ledger -> ledger.listRunFiles().stream())
+                .toList();
     }
 
     public long estimateMemoryBytes() {

@@ -3,6 +3,7 @@ package io.mergepool.shard.ledger;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
+import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.LedgerEntries;
 import io.mergepool.protocol.LedgerOutcome;
 import io.mergepool.protocol.LedgerRun;
@@ -320,8 +321,8 @@ public final class RequestLedger {
         return unflushedRequests.isEmpty() && !LedgerStates.hasExpiringEntries(state);
     }
 
-    List<String> listRunNames() {
-        return LedgerStates.listRunNames(state);
+    List<FileMetadata> listRunFiles() {
+        return LedgerStates.listRunFiles(state);
     }
 
     /** Returns whether {@code name} is a run of the stored state or of the checkpoint in progress. */

@@ -1,5 +1,6 @@
 package io.mergepool.shard.wal;
 
+import com.google.common.hash.Hashing;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.LogSlot;
 import io.mergepool.shard.ledger.DeduplicationIndex;
@@ -9,7 +10,9 @@ import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Recovers a stream's deduplication index, schedules its checkpoints and deletes its obsolete objects. Leader loop only. */
@@ -103,6 +106,20 @@ final class IndexCheckpointer {
             obsoleteNames = null;
             isCheckpointing = false;
         }
+    }
+
+    /** Returns the checkpoint and its runs, or nothing until the index is loaded. */
+    Stream<CopiedObject> listObjects() {
+        if (!index.isLoaded() || index.getCheckpointName().isEmpty()) {
+            return Stream.of();
+        }
+        return Stream.concat(
+                Stream.of(CopiedObject.createMessage(store.listKeys(index.getCheckpointName()))),
+                index.listRunFiles().stream()
+                        .map(run -> new CopiedObject(
+                                store.listKeys(run.getName()),
+                                body -> Hashing.crc32c().hashBytes(body).asInt() == run.getChecksum(),
+                                UnaryOperator.identity())));
     }
 
     private List<String> listKeys(List<String> names) {

@@ -1,5 +1,7 @@
 package io.mergepool.shard.wal;
 
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.CatalogChange;
 import io.mergepool.protocol.CatalogCheckpoint;
@@ -18,6 +20,7 @@ import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -79,9 +82,7 @@ final class LeaderCatalog {
         sealedParts = parts;
         committedParts = parts;
         List<CompletableFuture<CatalogDelta>> reads = parts.stream()
-                .map(part -> store.readObject(
-                        part.getKey(),
-                        body -> StoredMessages.decodeMessage(part.getKey(), body, CatalogDelta.parser())))
+                .map(part -> store.readObject(part.getKey(), body -> decodePart(part, body)))
                 .toList();
         return HostContext.combineFutures(reads).thenRun(() -> {
             reads.forEach(read -> committedCatalog = committedCatalog.applyDelta(read.join()));
@@ -91,6 +92,33 @@ final class LeaderCatalog {
                     .flatMap(slot -> slot.getCatalogChangesList().stream())
                     .forEach(change -> committedCatalog = committedCatalog.applyChange(change));
         });
+    }
+
+    /** The envelope of format version 4 does not name its key. */
+    private static CatalogDelta decodePart(CatalogPart part, byte[] body) {
+        CatalogDelta delta = StoredMessages.decodeMessage(part.getKey(), body, CatalogDelta.parser());
+        if (delta.getEndVersion() != part.getEndVersion()) {
+            throw new MergepoolException(
+                    ErrorCode.CORRUPT_DATA,
+                    "Object %s has end_version=%d, expected %d"
+                            .formatted(part.getKey(), delta.getEndVersion(), part.getEndVersion()));
+        }
+        return delta;
+    }
+
+    Stream<CopiedObject> listCommittedParts() {
+        return committedParts.stream()
+                .map(part -> new CopiedObject(
+                        store.listKeys(part.getKey()), body -> isIntactPart(part, body), UnaryOperator.identity()));
+    }
+
+    private static boolean isIntactPart(CatalogPart part, byte[] body) {
+        try {
+            var _ = decodePart(part, body);
+            return true;
+        } catch (MergepoolException _) {
+            return false;
+        }
     }
 
     StreamCatalog getCommittedCatalog() {

@@ -100,14 +100,14 @@ final class LeaderLease {
         Renewal renewal = new Renewal(++sentRenewalCount, SendTime.readClocks(term.loop));
         lastSendNanos = renewal.sendTime().nanos();
         inFlightCount++;
-        String prefix = term.getStream().prefix();
+        String key = StoredStream.getRecordKey(term.getStream().prefix());
         term.handleResult(
                 term.host
                         .environment
                         .store()
-                        .get(StoredStream.getRecordKey(prefix))
+                        .get(key)
                         .thenApply(object -> Optional.of(
-                                StoredStream.decodeStream(prefix, object).record()))
+                                StoredRecord.decodeObject(key, key, object).content()))
                         .exceptionally(_ -> Optional.empty()),
                 record -> {
                     inFlightCount--;
@@ -115,6 +115,7 @@ final class LeaderLease {
                 });
     }
 
+    /** A missing or damaged record ends the term too. The next claim then starts from the copy. */
     private void handleRecord(StreamRecord record, Renewal renewal) {
         if (record.getTerm() != term.number) {
             term.endTerm();

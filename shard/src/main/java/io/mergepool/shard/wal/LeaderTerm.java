@@ -65,7 +65,7 @@ final class LeaderTerm {
             StreamRecord.Builder content = change.apply(stream.record().toBuilder());
             return stream.swapRecord(store, content).thenAccept(current -> {
                 stream = current;
-                if (!current.record().equals(content.build())) {
+                if (!current.hasEqualObjects() || !current.record().equals(content.build())) {
                     endTerm();
                     throw createEndedError();
                 }

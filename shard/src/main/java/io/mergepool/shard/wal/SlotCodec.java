@@ -1,5 +1,6 @@
 package io.mergepool.shard.wal;
 
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.LogSection;
 import io.mergepool.protocol.LogSlot;
 import io.mergepool.protocol.SectionRange;
@@ -46,6 +47,25 @@ public final class SlotCodec {
             }
         }
         return slot.build();
+    }
+
+    /** Returns false for a fence too. */
+    static boolean isIntactSlot(String key, byte[] body) {
+        return body.length > StoredMessages.FENCE_BYTES
+                && !StoredMessages.isDamaged(StoredStream.getSlotKey(key), body);
+    }
+
+    /** Returns other bytes of the same slot, which its first writer takes for a fence. */
+    static byte[] markAsRewritten(String key, byte[] body) {
+        if (SafetyRule.REWRITTEN_SLOT_FENCES_ITS_WRITER.isRemoved()) {
+            return body;
+        }
+        String slotKey = StoredStream.getSlotKey(key);
+        return StoredMessages.encodeMessage(
+                slotKey,
+                StoredMessages.decodeMessage(slotKey, body, LogSlot.parser()).toBuilder()
+                        .setIsRewritten(true)
+                        .build());
     }
 
     private static LogSection createSection(LogSection firstSection, int shardOffset) {

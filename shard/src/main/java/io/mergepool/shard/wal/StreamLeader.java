@@ -165,6 +165,7 @@ final class StreamLeader {
                 new StreamTrimmer(term, shards, pipeline, admission, catalog),
                 catalog,
                 indexCheckpointer);
+        new LogRepairer(term, pipeline, catalog, indexCheckpointer).startPasses();
         if (isResigning) {
             clearLeader(parts);
         }

@@ -13,6 +13,7 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StreamRecord;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
+import io.mergepool.store.ObjectStore.ObjectSummary;
 import io.mergepool.store.ObjectStore.StoredObject;
 import io.mergepool.store.StoredMessages;
 import io.mergepool.store.TransferClass;
@@ -39,6 +40,13 @@ final class StreamRecovery {
             IndexCheckpointer indexCheckpointer,
             LeaderCatalog catalog,
             long endSlot) {}
+
+    /** What a key holds after an attempt to fence it. */
+    private enum KeyState {
+        FENCED,
+        OCCUPIED,
+        DAMAGED
+    }
 
     static final byte[] FENCE = StoredMessages.encodeVersion4Message(LogSlot.getDefaultInstance());
 
@@ -94,12 +102,40 @@ final class StreamRecovery {
                         listedKeys.add(object.key());
                         sizesBySlot.merge(BucketLayout.parseSlot(object.key()), object.sizeBytes(), Math::max);
                     });
-            long emptySlot = findEmptySlot(Longs.max(
+            long firstSlot = Longs.max(
                     record.getStartSlot(),
                     record.getSegmentsList().getLast().getFirstSlot(),
-                    SafetyRule.STREAM_RECORD_PROVES_GAP_COMMITTED.isEnforced() ? record.getCommittedEndSlot() : 0));
-            return skipCommittedSlots(emptySlot).thenCompose(this::fenceFirstEmptySlot);
+                    SafetyRule.STREAM_RECORD_PROVES_GAP_COMMITTED.isEnforced() ? record.getCommittedEndSlot() : 0);
+            // Format version 2 committed a slot without a copy.
+            boolean hasCopies =
+                    objects.stream().map(ObjectSummary::key).anyMatch(key -> !key.equals(StoredStream.getSlotKey(key)));
+            return (hasCopies ? discardDamagedSingleObjects(firstSlot) : CompletableFuture.<Void>completedFuture(null))
+                    .thenCompose(_ -> skipCommittedSlots(findEmptySlot(firstSlot)))
+                    .thenCompose(this::fenceFirstEmptySlot);
         });
+    }
+
+    /**
+     * A slot whose only object is damaged counts as empty. That object was a fence, or the one that had arrived of a slot in flight.
+     * A committed slot looks the same only after the loss of both its objects.
+     */
+    private CompletableFuture<Void> discardDamagedSingleObjects(long firstSlot) {
+        return HostContext.combineFutures(sizesBySlot.tailMap(firstSlot, true).descendingKeySet().stream()
+                .limit(term.configuration.maxInFlightSlotCount() + 1L)
+                .filter(slot -> !isListedTwice(slot))
+                .toList()
+                .stream()
+                .map(slot -> term.slots.readSlot(slot).handle((_, error) -> {
+                    if (error != null && MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA)) {
+                        sizesBySlot.remove(slot);
+                    }
+                    return null;
+                }))
+                .toList());
+    }
+
+    private boolean isListedTwice(long slot) {
+        return listedKeys.containsAll(stream.getObjectKeys(slot));
     }
 
     private long findEmptySlot(long startSlot) {
@@ -131,23 +167,28 @@ final class StreamRecovery {
         if (SafetyRule.NEW_LEADER_FENCES_LOG.isRemoved()) {
             return CompletableFuture.completedFuture(slot);
         }
-        List<CompletableFuture<Boolean>> fences = stream.getObjectKeys(slot).stream()
+        List<CompletableFuture<KeyState>> fences = stream.getObjectKeys(slot).stream()
                 .filter(key -> SafetyRule.SLOT_COUNTS_IF_EITHER_OBJECT_ARRIVED.isEnforced() || key.contains("/slots/"))
                 .map(key -> term.store
                         .writeConditionally(key, FENCE, null)
-                        .thenApply(result ->
-                                isFence(key, result.current()) || SafetyRule.SLOT_BEFORE_FENCE_IS_READ.isRemoved()))
+                        .thenApply(result -> classifyObject(key, result.current())))
                 .toList();
-        return HostContext.combineFutures(fences)
-                .thenCompose(_ -> fences.stream().allMatch(CompletableFuture::join)
-                        ? CompletableFuture.completedFuture(slot)
-                        : fenceFirstEmptySlot(slot + 1));
+        return HostContext.combineFutures(fences).thenCompose(_ -> {
+            List<KeyState> states = fences.stream().map(CompletableFuture::join).toList();
+            return (states.contains(KeyState.FENCED) && !states.contains(KeyState.OCCUPIED))
+                            || SafetyRule.SLOT_BEFORE_FENCE_IS_READ.isRemoved()
+                    ? CompletableFuture.completedFuture(slot)
+                    : fenceFirstEmptySlot(slot + 1);
+        });
     }
 
     /** The fence of an earlier format version differs from {@link #FENCE}. */
-    private static boolean isFence(String key, Optional<StoredObject> object) {
-        return object.map(stored -> SlotCodec.decodeSlot(key, stored.body()))
-                .equals(Optional.of(LogSlot.getDefaultInstance()));
+    private static KeyState classifyObject(String key, Optional<StoredObject> object) {
+        byte[] body = object.map(StoredObject::body).orElse(new byte[0]);
+        if (StoredMessages.isDamaged(StoredStream.getSlotKey(key), body)) {
+            return KeyState.DAMAGED;
+        }
+        return body.length == FENCE.length ? KeyState.FENCED : KeyState.OCCUPIED;
     }
 
     private CompletableFuture<Void> readToCheckpoint(long endSlot) {
@@ -195,27 +236,20 @@ final class StreamRecovery {
                         .build())));
     }
 
-    /** The previous leader may have stored only one object of each slot that it had in flight. */
+    /**
+     * The previous leader may have stored only one object of each slot that it had in flight, and the other key may hold a fence.
+     * An unreadable slot is reported to the shards that replay it.
+     */
     private CompletableFuture<Void> completeAdoptedSlots(long endSlot) {
         long firstSlot = Longs.max(
                 stream.record().getStartSlot(),
                 stream.record().getCommittedEndSlot(),
                 endSlot - term.configuration.maxInFlightSlotCount());
         return HostContext.combineFutures(LongStream.range(firstSlot, endSlot)
-                .boxed()
-                .flatMap(slot -> stream.getObjectKeys(slot).stream()
-                        .filter(key -> !listedKeys.contains(key))
-                        .map(key -> createMissingObject(key, slot)))
+                .filter(slot -> !isListedTwice(slot))
+                .mapToObj(slot -> CopiedObject.createSlot(stream, slot)
+                        .restoreKeys(term.store, TransferClass.CONTROL, () -> true))
                 .toList());
-    }
-
-    /** Does not replace a fence. An unreadable slot is reported to the shards that replay it. */
-    private CompletableFuture<Void> createMissingObject(String key, long slot) {
-        return term.slots
-                .readSlot(slot)
-                .thenCompose(content -> term.store.createUnlessRefused(
-                        key, SlotCodec.encodeSlot(key, content.toBuilder(), List.of()), TransferClass.CONTROL))
-                .handle((_, _) -> null);
     }
 
     private Map<ShardId, StreamShard> replaySlots() {

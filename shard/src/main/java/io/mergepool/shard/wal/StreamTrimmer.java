@@ -6,6 +6,7 @@ import io.mergepool.protocol.StreamRecord;
 import io.mergepool.store.ObjectStore.ObjectSummary;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 
@@ -119,13 +120,16 @@ final class StreamTrimmer {
                 + term.host.configuration.sweepInterval().toNanos();
         StoredStream stream = term.getStream();
         term.handleResult(catalog.sweepParts(), _ -> {});
-        return StoredStream.listObjects(term.store, stream.prefix())
-                .thenCompose(objects -> term.store.delete(objects.stream()
-                        // Without its fence, a paused leader could acknowledge writes again.
-                        .filter(object -> object.sizeBytes() != StreamRecovery.FENCE.length
-                                || SafetyRule.FENCES_ARE_NEVER_DELETED.isRemoved())
-                        .map(ObjectSummary::key)
-                        .filter(key -> StoredStream.parseTerm(key) <= term.number && !stream.containsObjectKey(key))
-                        .toList()));
+        return StoredStream.listObjects(term.store, stream.prefix()).thenCompose(objects -> {
+            Set<String> unfencedKeys = stream.findUnfencedKeys(objects, term.number);
+            return term.store.delete(objects.stream()
+                    // Without its fence, a paused leader could acknowledge writes again.
+                    .filter(object ->
+                            (object.sizeBytes() != StreamRecovery.FENCE.length && !unfencedKeys.contains(object.key()))
+                                    || SafetyRule.FENCES_ARE_NEVER_DELETED.isRemoved())
+                    .map(ObjectSummary::key)
+                    .filter(key -> StoredStream.parseTerm(key) <= term.number && !stream.containsObjectKey(key))
+                    .toList());
+        });
     }
 }
