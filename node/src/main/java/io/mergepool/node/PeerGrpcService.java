@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 
 /** The calls from other nodes of the group. No method blocks: blocking work runs on the given executor. */
 final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
@@ -41,6 +42,7 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
     private final Catalog catalog;
     private final CatalogLog catalogLog;
     private final Membership membership;
+    private final LongSupplier retentionClock;
     private final NetworkThreads networkThreads;
     private final Executor executor;
     private final Set<ResponseStream> openStreams = ConcurrentHashMap.newKeySet();
@@ -52,6 +54,7 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
             Catalog catalog,
             CatalogLog catalogLog,
             Membership membership,
+            LongSupplier retentionClock,
             NetworkThreads networkThreads,
             Executor executor) {
 
@@ -62,6 +65,7 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
         this.catalog = catalog;
         this.catalogLog = catalogLog;
         this.membership = membership;
+        this.retentionClock = retentionClock;
         this.networkThreads = networkThreads;
         this.executor = executor;
     }
@@ -107,7 +111,12 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
 
     @Override
     public void getStatus(Empty request, StreamObserver<NodeStatus> observer) {
-        Futures.respondLater(observer, host::readStatus);
+        Futures.respondLater(
+                observer,
+                () -> host.readStatus()
+                        .thenApply(status -> status.toBuilder()
+                                .setEpochMillis(retentionClock.getAsLong())
+                                .build()));
     }
 
     @Override

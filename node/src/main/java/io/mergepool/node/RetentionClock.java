@@ -1,6 +1,7 @@
 package io.mergepool.node;
 
 import java.time.Duration;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +26,16 @@ final class RetentionClock {
     RetentionClock(long epochMillis, long nowNanos) {
         acceptedEpochMillis = epochMillis;
         acceptedNanos = nowNanos;
+    }
+
+    /** Returns the thread-safe retention clock of a process. It must outlive a rejoin, which would otherwise accept a step. */
+    static LongSupplier startClock(LongSupplier wallClockMillis) {
+        RetentionClock clock = new RetentionClock(wallClockMillis.getAsLong(), System.nanoTime());
+        return () -> {
+            synchronized (clock) {
+                return clock.advanceClock(wallClockMillis.getAsLong(), System.nanoTime());
+            }
+        };
     }
 
     /** Returns the time for retention, given the wall clock and the monotonic clock. Must be called every few seconds. */

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,7 +53,7 @@ final class RetentionEnforcer {
     private final ShardHost host;
     private final CatalogLog catalogLog;
     private final StoreHealth storeHealth;
-    private final RetentionClock clock;
+    private final LongSupplier clock;
     private final EventLoop loop;
     private final Executor background;
 
@@ -64,10 +65,11 @@ final class RetentionEnforcer {
             ShardHost host,
             CatalogLog catalogLog,
             StoreHealth storeHealth,
+            LongSupplier retentionClock,
             EventLoop loop,
             Executor background) {
         this.storeHealth = storeHealth;
-        this.clock = new RetentionClock(loop.getEpochMillis(), loop.getNanoTime());
+        this.clock = retentionClock;
         this.catalogLog = catalogLog;
         this.catalog = catalog;
         this.peers = peers;
@@ -84,7 +86,7 @@ final class RetentionEnforcer {
 
     /** Returns the earlier of this node's time and the store's. */
     private long readClock() {
-        long ownMillis = clock.advanceClock(loop.getEpochMillis(), loop.getNanoTime());
+        long ownMillis = clock.getAsLong();
         return Math.min(
                 ownMillis,
                 storeHealth.findStoreTime().map(Instant::toEpochMilli).orElse(ownMillis));

@@ -81,6 +81,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -126,7 +127,7 @@ final class StorageNode implements Incarnation {
     private volatile boolean isStopping;
 
     /**
-     *
+     * @param retentionClock the process's result of {@link RetentionClock#startClock}
      * @param fatalErrorHandler receives a broken invariant, after which the node must not continue
      */
     StorageNode(
@@ -134,6 +135,7 @@ final class StorageNode implements Incarnation {
             ObjectStore store,
             FileCache fileCache,
             CacheEraser cacheEraser,
+            LongSupplier retentionClock,
             MemoryManager memory,
             MeterRegistry registry,
             Consumer<Throwable> fatalErrorHandler)
@@ -238,7 +240,15 @@ final class StorageNode implements Incarnation {
         LegacyStatements statements =
                 new LegacyStatements(store, BucketLayout.getStatementPrefix(settings.groupName()));
         new StatementSweeper(statements, host, controlLoop, backgroundThreads).scheduleSweep();
-        new RetentionEnforcer(catalog, peers, host, catalogLog, store.getHealth(), controlLoop, backgroundThreads)
+        new RetentionEnforcer(
+                        catalog,
+                        peers,
+                        host,
+                        catalogLog,
+                        store.getHealth(),
+                        retentionClock,
+                        controlLoop,
+                        backgroundThreads)
                 .schedulePass();
         catalog.addChangeListener(snapshot -> cacheEraser.handleCatalogChange(snapshot.getMessage()));
         warehouse = new GroupWarehouse(
@@ -266,6 +276,7 @@ final class StorageNode implements Incarnation {
                 catalog,
                 catalogLog,
                 membership,
+                retentionClock,
                 networkThreads,
                 requestThreads);
         // The last interceptor of a service runs first.

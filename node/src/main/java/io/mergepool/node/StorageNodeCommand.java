@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -152,6 +153,7 @@ public final class StorageNodeCommand implements Callable<Integer> {
                         new BlockCache(store, dataDirectory.resolve("cache"), cacheBytes, downloadBytesPerSecond);
                 ThreadEventLoop eraserLoop = new ThreadEventLoop("cache-eraser", StorageNodeCommand::haltProcess)) {
             CacheEraser cacheEraser = new CacheEraser(fileCache, eraserLoop);
+            LongSupplier retentionClock = RetentionClock.startClock(System::currentTimeMillis);
             fileCache.registerMetrics(status.getRegistry());
             store.checkAndMonitor(status, signal);
             IncarnationLoop.Factory factory = IncarnationLoop.createFactory(
@@ -162,6 +164,7 @@ public final class StorageNodeCommand implements Callable<Integer> {
                                 store,
                                 fileCache,
                                 cacheEraser,
+                                retentionClock,
                                 memory,
                                 registry,
                                 StorageNodeCommand::haltProcess);

@@ -41,13 +41,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /** Storage nodes on real sockets and one in-memory bucket, without a pool. Clients do not retry. */
 final class TestGroup implements AutoCloseable {
-    private record ProcessCache(BlockCache fileCache, CacheEraser eraser) {}
+    private record ProcessCache(BlockCache fileCache, CacheEraser eraser, LongSupplier retentionClock) {}
 
     final InMemoryObjectStore store = new InMemoryObjectStore();
     /** The nodes whose requests the store never answers. */
@@ -63,6 +64,9 @@ final class TestGroup implements AutoCloseable {
     volatile boolean isStoreFull;
 
     int walPutsPerSecond = LogConfiguration.DEFAULT.putsPerSecond();
+
+    /** Is added to the wall clock from which all nodes derive the time for retention. */
+    volatile long retentionClockOffsetMillis;
 
     Supplier<MemoryManager> memoryFactory = MemoryManager::createUnlimited;
 
@@ -109,9 +113,10 @@ final class TestGroup implements AutoCloseable {
     }
 
     /** Starts the incarnation that follows the closed {@code previous} in one process. */
-    void rejoinNode(String name, StorageNode previous) throws IOException {
-        createNode(name, new ListenerOptions(), 1_000_000, cachesByNode.get(previous))
-                .start(false);
+    StorageNode rejoinNode(String name, StorageNode previous) throws IOException {
+        StorageNode node = createNode(name, new ListenerOptions(), 1_000_000, cachesByNode.get(previous));
+        node.start(false);
+        return node;
     }
 
     StorageNode createNode(String name, ListenerOptions listener, long maxBacklogRowCount) throws IOException {
@@ -129,7 +134,10 @@ final class TestGroup implements AutoCloseable {
             }
             return method.invoke(fileCache, arguments);
         });
-        return new ProcessCache(fileCache, new CacheEraser(recordingCache, eraserLoop));
+        return new ProcessCache(
+                fileCache,
+                new CacheEraser(recordingCache, eraserLoop),
+                RetentionClock.startClock(() -> System.currentTimeMillis() + retentionClockOffsetMillis));
     }
 
     private StorageNode createNode(String name, ListenerOptions listener, long maxBacklogRowCount, ProcessCache cache)
@@ -152,6 +160,7 @@ final class TestGroup implements AutoCloseable {
                 interceptStore(name),
                 cache.fileCache(),
                 cache.eraser(),
+                cache.retentionClock(),
                 memoryFactory.get(),
                 new SimpleMeterRegistry(),
                 fatalErrors::add);

@@ -502,7 +502,6 @@ public final class StorageShardHost implements ShardHost {
                 .setGroupName(context.configuration.groupName())
                 .setAddress(context.configuration.address())
                 .setNodeId(getNodeId())
-                .setEpochMillis(context.loop.getEpochMillis())
                 .setAcknowledgedRowCount((long) metrics.acknowledgedRows.count())
                 .setRefusedWriteCount((long) metrics.refusedWrites.count())
                 .setInstalledJobCount((long) metrics.installedJobs.count())
