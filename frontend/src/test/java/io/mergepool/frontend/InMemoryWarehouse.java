@@ -252,10 +252,26 @@ final class InMemoryWarehouse implements Warehouse {
     @Override
     public ChangeSet createBulkChangeSet(Session session, Runnable cancellationCheck) {
         List<TableRows> batches = new ArrayList<>();
+        List<Integer> savepointBatchCounts = new ArrayList<>();
         return new ChangeSet() {
             @Override
             public void addRows(TableDefinition table, RowBatch rows) {
                 batches.add(new TableRows(table, rows));
+            }
+
+            @Override
+            public void createSavepoint() {
+                savepointBatchCounts.add(batches.size());
+            }
+
+            @Override
+            public void releaseSavepoint() {
+                savepointBatchCounts.removeLast();
+            }
+
+            @Override
+            public void rollBackToSavepoint() {
+                batches.subList(savepointBatchCounts.getLast(), batches.size()).clear();
             }
 
             @Override

@@ -185,9 +185,7 @@ final class PostgresProtocolTest {
                         "SET TIME ZONE 'Asia/Tokyo'",
                         "0A000",
                         "SHOW x",
-                        "42704",
-                        "BEGIN ISOLATION LEVEL SERIALIZABLE",
-                        "0A000")
+                        "42704")
                 .forEach((sql, state) -> assertState(state, () -> runSql(client, sql)));
         assertState("28P01", () -> openConnection(port, "wrong"));
         assertState("28P01", () -> openConnection(port, group.secrets.adminToken()));
@@ -219,8 +217,8 @@ final class PostgresProtocolTest {
                         "0A000",
                         "UPDATE t SET v = 2 WHERE v = 5",
                         "0A000",
-                        "ROLLBACK TO s",
-                        "0A000",
+                        "ROLLBACK TO other",
+                        "3B001",
                         "DROP TABLE u",
                         "25001")
                 .entrySet()) {
@@ -232,6 +230,52 @@ final class PostgresProtocolTest {
         assertThat(runSql(observer, "SELECT count(*) FROM t")).isEqualTo("0");
         client.setReadOnly(true);
         assertState("25006", () -> runSql(client, "DELETE FROM t"));
+    }
+
+    @Test
+    void forgetsWritesAndReadsAfterSavepoint() throws Exception {
+        runSql(client, "INSERT INTO t VALUES (1, 0), (2, 0)");
+        client.setAutoCommit(false);
+        runSql(client, "INSERT INTO t VALUES (3, 3); SAVEPOINT s");
+        runSql(client, "UPDATE t SET v = v + 1 WHERE k = 1; DELETE FROM t WHERE k = 2; INSERT INTO u VALUES (1, 'a')");
+        runSql(
+                client,
+                IntStream.range(3, 5000)
+                        .mapToObj(key -> "(" + key + ", 0)")
+                        .collect(Collectors.joining(",", "INSERT INTO t VALUES ", "")));
+        assertState("0A000", () -> runSql(client, "SELECT v FROM t WHERE k = 0"));
+
+        runSql(client, "ROLLBACK TO s");
+        runSql(observer, "UPDATE t SET v = 7 WHERE k = 1; ");
+        runSql(observer, "DROP TABLE u");
+
+        assertThat(runSql(client, "SELECT v FROM t WHERE k = 1")).isEqualTo("7");
+        assertState("0A000", () -> runSql(client, "SELECT v FROM t WHERE k = 3"));
+        runSql(client, "ROLLBACK TO s");
+        client.commit();
+        assertThat(runSql(observer, "SELECT count(*) || ':' || sum(v) FROM t")).isEqualTo("3:10");
+    }
+
+    @Test
+    void appliesDefaultReadOnlyModeOnlyToLaterTransactions() throws Exception {
+        runSql(client, "BEGIN; SET default_transaction_read_only = on; INSERT INTO t VALUES (1, 1); COMMIT");
+        assertState("25006", () -> runSql(client, "BEGIN; SET default_transaction_read_only = off; DELETE FROM t"));
+        runSql(client, "ROLLBACK");
+        runSql(client, "RESET ALL");
+
+        runSql(client, "INSERT INTO t VALUES (2, 2)");
+        assertThat(runSql(observer, "SELECT count(*) FROM t")).isEqualTo("2");
+    }
+
+    @Test
+    void startsFailedTransactionIfItsModeIsRefused() throws Exception {
+        runSql(client, "INSERT INTO t VALUES (1, 1)");
+
+        assertState("0A000", () -> runSql(client, "BEGIN ISOLATION LEVEL SERIALIZABLE"));
+        assertState("25P02", () -> runSql(client, "DELETE FROM t"));
+        runSql(client, "ROLLBACK");
+
+        assertThat(runSql(observer, "SELECT count(*) FROM t")).isEqualTo("1");
     }
 
     @Test

@@ -84,6 +84,23 @@ public final class BatchBuffer {
         return rows;
     }
 
+    public void removeLastRows(int rowCount) {
+        int remainingCount = rowCount;
+        while (remainingCount > 0) {
+            RowBatch batch = batches.removeLast();
+            remainingCount -= batch.rowCount();
+            if (remainingCount < 0) {
+                batches.add(RowBatches.sliceRows(batch, 0, -remainingCount));
+            } else {
+                vectorMemory.releaseBytes(VECTOR_BYTES * (batch.columns().size() + 1));
+            }
+        }
+        tailIndex = Math.min(tailIndex, batches.size());
+        tailBytes = batches.subList(tailIndex, batches.size()).stream()
+                .mapToLong(RowBatches::estimateSizeBytes)
+                .sum();
+    }
+
     public boolean isEmpty() {
         return batches.isEmpty();
     }

@@ -24,6 +24,15 @@ public interface ChangeSet extends AutoCloseable {
      */
     long retainShards(IntPredicate isRetained);
 
+    /** Adds a savepoint after the rows added so far. */
+    void createSavepoint();
+
+    /** Removes the last savepoint, and keeps its rows. */
+    void releaseSavepoint();
+
+    /** Discards the rows added since the last savepoint, which stays. Do not call it after a failed {@link #addRows}. */
+    void rollBackToSavepoint();
+
     /**
      * Logs all rows or none, and completes when they are durable and visible. The result is the outcome of {@code header}, or
      * that of an earlier attempt. A call that has logged nothing may be repeated with another header.

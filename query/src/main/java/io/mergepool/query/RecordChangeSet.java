@@ -10,6 +10,7 @@ import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.RequestId;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,11 +21,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Holds its rows in memory, and sends them in the commit record. */
 public final class RecordChangeSet implements ChangeSet {
-    private record TableBuffer(TableDefinition table, BatchBuffer batches) {}
+    private record TableBuffer(TableDefinition table, BatchBuffer batches, int rowCount) {}
+
+    private record Savepoint(Map<Long, TableBuffer> buffersByTableId, long sizeBytes) {}
 
     private final Session session;
     private final MemoryReservation memory;
     private final Map<Long, TableBuffer> buffersByTableId = new LinkedHashMap<>();
+    private final List<Savepoint> savepoints = new ArrayList<>();
     private long sizeBytes;
 
     public RecordChangeSet(Session session) {
@@ -46,14 +50,59 @@ public final class RecordChangeSet implements ChangeSet {
         long addedBytes = RowBatches.estimateSizeBytes(rows);
         memory.reserveBytes(addedBytes);
         sizeBytes += addedBytes;
-        buffersByTableId
-                .compute(
-                        table.tableId(),
-                        (_, buffer) -> buffer == null
-                                ? new TableBuffer(table, new BatchBuffer(memory.createChild()))
-                                : new TableBuffer(buffer.table().mergeNames(table), buffer.batches()))
-                .batches()
-                .addBatch(rows);
+        TableBuffer buffer = buffersByTableId.computeIfAbsent(
+                table.tableId(), _ -> new TableBuffer(table, new BatchBuffer(memory.createChild()), 0));
+        TableDefinition mergedTable =
+                buffer.rowCount() == 0 ? table : buffer.table().mergeNames(table);
+        buffer.batches().addBatch(rows);
+        buffersByTableId.put(
+                table.tableId(), new TableBuffer(mergedTable, buffer.batches(), buffer.rowCount() + rows.rowCount()));
+    }
+
+    @Override
+    public void createSavepoint() {
+        savepoints.add(new Savepoint(Map.copyOf(buffersByTableId), sizeBytes));
+    }
+
+    @Override
+    public void releaseSavepoint() {
+        savepoints.removeLast();
+    }
+
+    @Override
+    public void rollBackToSavepoint() {
+        Savepoint savepoint = savepoints.getLast();
+        buffersByTableId.forEach((tableId, buffer) ->
+                buffer.batches().removeLastRows(buffer.rowCount() - countRows(savepoint, tableId)));
+        buffersByTableId.keySet().retainAll(savepoint.buffersByTableId().keySet());
+        buffersByTableId.putAll(savepoint.buffersByTableId());
+        memory.releaseBytes(sizeBytes - savepoint.sizeBytes());
+        sizeBytes = savepoint.sizeBytes();
+    }
+
+    private static int countRows(Savepoint savepoint, long tableId) {
+        TableBuffer buffer = savepoint.buffersByTableId().get(tableId);
+        return buffer == null ? 0 : buffer.rowCount();
+    }
+
+    /** Adds all rows and savepoints to {@code target}, in their order. */
+    void copyChanges(ChangeSet target) {
+        List<TableRows> tables = listRows();
+        int[] copiedCounts = new int[tables.size()];
+        for (int index = 0; index <= savepoints.size(); index++) {
+            for (int tableIndex = 0; tableIndex < tables.size(); tableIndex++) {
+                TableRows write = tables.get(tableIndex);
+                int start = copiedCounts[tableIndex];
+                int end = index == savepoints.size()
+                        ? write.rows().rowCount()
+                        : countRows(savepoints.get(index), write.table().tableId());
+                target.addRows(write.table(), RowBatches.sliceRows(write.rows(), start, end - start));
+                copiedCounts[tableIndex] = end;
+            }
+            if (index < savepoints.size()) {
+                target.createSavepoint();
+            }
+        }
     }
 
     @Override

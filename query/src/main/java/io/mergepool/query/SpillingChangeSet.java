@@ -25,10 +25,25 @@ final class SpillingChangeSet implements ChangeSet {
         if (delegate instanceof RecordChangeSet record && !record.hasCapacityFor(rows)) {
             delegate = session.warehouse().createBulkChangeSet(session, cancellationCheck);
             try (record) {
-                record.listRows().forEach(earlier -> delegate.addRows(earlier.table(), earlier.rows()));
+                record.copyChanges(delegate);
             }
         }
         delegate.addRows(table, rows);
+    }
+
+    @Override
+    public void createSavepoint() {
+        delegate.createSavepoint();
+    }
+
+    @Override
+    public void releaseSavepoint() {
+        delegate.releaseSavepoint();
+    }
+
+    @Override
+    public void rollBackToSavepoint() {
+        delegate.rollBackToSavepoint();
     }
 
     @Override

@@ -2,7 +2,9 @@ package io.mergepool.frontend.statement;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ErrorReason;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
@@ -27,6 +29,7 @@ import io.mergepool.query.TableDefinition;
 import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.plan.TableStatistics;
 import io.mergepool.sql.plan.StatementPlan;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -43,6 +46,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Transaction implements AutoCloseable {
     private static final long READ_OBJECT_BYTES = 256;
+
+    private static final long SAVEPOINT_BYTES = 2048;
+    private static final long SAVEPOINT_TABLE_BYTES = 256;
+
+    private record Savepoint(
+            long writeCount, Map<Long, Long> rowCountsByTableId, long readPosition, int readCount, long readBytes) {
+        long getSizeBytes() {
+            return SAVEPOINT_BYTES + SAVEPOINT_TABLE_BYTES * rowCountsByTableId.size();
+        }
+    }
 
     private final Session session;
     private final Map<Long, WrittenKeys> writtenKeysByTableId = new HashMap<>();
@@ -61,7 +74,7 @@ public final class Transaction implements AutoCloseable {
                 parent.cancellationCheck());
     }
 
-    /** Returns a number that grows whenever rows are added, also by a statement that fails later. */
+    /** Returns 0 if the transaction has no rows, not even of a statement that has failed. */
     public long getWriteCount() {
         return writeCount;
     }
@@ -87,7 +100,7 @@ public final class Transaction implements AutoCloseable {
             if (reads.hasReads()) {
                 ReadSet added = reads.toReadSet();
                 getChanges()
-                        .memory
+                        .readMemory
                         .reserveBytes(READ_OBJECT_BYTES * added.getTablesCount()
                                 + (long) Integer.BYTES * added.getSerializedSize());
                 readSet.setPosition(Math.min(readSet.getPosition(), added.getPosition()))
@@ -97,6 +110,20 @@ public final class Transaction implements AutoCloseable {
             }
             return rowCount;
         }
+    }
+
+    public void createSavepoint() {
+        getChanges().createSavepoint();
+    }
+
+    /** Removes the last savepoint. */
+    public void releaseSavepoint() {
+        getChanges().releaseSavepoint();
+    }
+
+    /** Forgets what the statements since the last savepoint have written and read. The savepoint stays. */
+    public void rollBackToSavepoint() {
+        getChanges().rollBackToSavepoint();
     }
 
     /** Blocks until the changes are durable. Throws an error with {@link ErrorReason#CONFLICT} if their inputs have changed. */
@@ -133,22 +160,81 @@ public final class Transaction implements AutoCloseable {
     private final class TrackedChanges implements ChangeSet {
         private final ChangeSet delegate = session.createChangeSet(session::checkNotCancelled);
         private final MemoryReservation memory = session.createReservation(MemoryUse.STATEMENT);
+        private final MemoryReservation readMemory = memory.createChild();
+        private final List<Savepoint> savepoints = new ArrayList<>();
+
+        /** A failure after which {@link #delegate} may lack earlier rows. No rollback to a savepoint clears it. */
+        private @Nullable RuntimeException storageError;
 
         @Override
         public void addRows(TableDefinition table, RowBatch rows) {
             if (rows.rowCount() > 0) {
                 writeCount++;
                 writtenKeysByTableId
-                        .computeIfAbsent(table.tableId(), _ -> new WrittenKeys(table.schema(), memory))
+                        .computeIfAbsent(table.tableId(), _ -> new WrittenKeys(table.schema(), memory.createChild()))
                         .addRows(table, rows);
                 List<Column> columns = table.schema().columns();
                 // The tombstones of a DELETE may have fewer columns than the rows of other statements.
-                delegate.addRows(
-                        table,
-                        RowBatches.appendNullColumns(
-                                rows,
-                                columns.size(),
-                                index -> columns.get(index).type().isBytes()));
+                RowBatch wholeRows = RowBatches.appendNullColumns(
+                        rows, columns.size(), index -> columns.get(index).type().isBytes());
+                checkRowsAreComplete();
+                try {
+                    delegate.addRows(table, wholeRows);
+                } catch (RuntimeException error) {
+                    storageError = error;
+                    throw error;
+                }
+            }
+        }
+
+        private void checkRowsAreComplete() {
+            if (storageError != null) {
+                throw new MergepoolException(
+                        ErrorCode.RETRY_LATER,
+                        "The transaction cannot be committed, because storing its rows has failed: "
+                                + GrpcErrors.toMergepoolException(storageError).getMessage(),
+                        storageError);
+            }
+        }
+
+        @Override
+        public void createSavepoint() {
+            Savepoint savepoint = new Savepoint(
+                    writeCount,
+                    Map.copyOf(Maps.transformValues(writtenKeysByTableId, WrittenKeys::getRowCount)),
+                    readSet.getPosition(),
+                    readSet.getTablesCount(),
+                    readMemory.getUsedBytes());
+            memory.reserveBytes(savepoint.getSizeBytes());
+            savepoints.add(savepoint);
+            if (storageError == null) {
+                delegate.createSavepoint();
+            }
+        }
+
+        @Override
+        public void releaseSavepoint() {
+            memory.releaseBytes(savepoints.removeLast().getSizeBytes());
+            if (storageError == null) {
+                delegate.releaseSavepoint();
+            }
+        }
+
+        @Override
+        public void rollBackToSavepoint() {
+            Savepoint savepoint = savepoints.getLast();
+            writeCount = savepoint.writeCount();
+            writtenKeysByTableId.forEach((tableId, keys) ->
+                    keys.truncateKeys(savepoint.rowCountsByTableId().getOrDefault(tableId, 0L)));
+            writtenKeysByTableId.values().removeIf(keys -> keys.getRowCount() == 0);
+            positionalTableIds.retainAll(writtenKeysByTableId.keySet());
+            readSet.setPosition(savepoint.readPosition());
+            while (readSet.getTablesCount() > savepoint.readCount()) {
+                readSet.removeTables(readSet.getTablesCount() - 1);
+            }
+            readMemory.setBytes(savepoint.readBytes());
+            if (storageError == null) {
+                delegate.rollBackToSavepoint();
             }
         }
 
@@ -159,6 +245,7 @@ public final class Transaction implements AutoCloseable {
 
         @Override
         public CompletableFuture<CommitOutcome> commitChanges(@Nullable RequestId requestId, CommitRequest header) {
+            checkRowsAreComplete();
             return delegate.commitChanges(requestId, header);
         }
 

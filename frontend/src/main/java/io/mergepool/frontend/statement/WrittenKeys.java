@@ -15,7 +15,6 @@ import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expressions;
 import io.mergepool.query.vector.Batch;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The keys that a transaction has written to one table. */
 final class WrittenKeys {
@@ -23,9 +22,12 @@ final class WrittenKeys {
     private final List<ColumnType> keyTypes;
     private final MemoryReservation memory;
 
-    /** Null once the keys exceed one batch, after which any key counts as written. */
-    private @Nullable RowBatchBuilder keys;
+    /** The first keys, which fit in one batch. If there are more, any key counts as written. */
+    private RowBatchBuilder keys;
 
+    private long rowCount;
+
+    /** @param memory is used only by this object, and closed by the caller */
     WrittenKeys(TableSchema schema, MemoryReservation memory) {
         this.schema = schema;
         this.keyTypes = schema.keyColumnIndexes().stream()
@@ -42,8 +44,8 @@ final class WrittenKeys {
                     ErrorReason.CONFLICT,
                     "Table %s was altered during the transaction".formatted(table.name()));
         }
-        if (keys == null || keys.getRowCount() + rows.rowCount() > Batch.MAX_ROW_COUNT) {
-            keys = null;
+        rowCount += rows.rowCount();
+        if (rowCount > Batch.MAX_ROW_COUNT) {
             return;
         }
         RowBatch addedKeys = RowBatches.selectColumns(rows, schema.keyColumnIndexes());
@@ -52,9 +54,24 @@ final class WrittenKeys {
         keys.appendRange(addedKeys, 0, rows.rowCount());
     }
 
+    long getRowCount() {
+        return rowCount;
+    }
+
+    /** Forgets the keys that were added since {@link #getRowCount} returned {@code earlierRowCount}. */
+    void truncateKeys(long earlierRowCount) {
+        if (earlierRowCount < keys.getRowCount()) {
+            RowBatch earlierKeys = keys.build();
+            keys = new RowBatchBuilder(keyTypes);
+            keys.appendRange(earlierKeys, 0, (int) earlierRowCount);
+            memory.setBytes(Math.min(memory.getUsedBytes(), 2 * RowBatches.estimateSizeBytes(keys.build())));
+        }
+        rowCount = earlierRowCount;
+    }
+
     /** Returns false only if {@code filter} rejects every row that has a written key, whatever its other values are. */
     boolean mayMatchFilter(Expression filter) {
-        if (keys == null) {
+        if (rowCount > Batch.MAX_ROW_COUNT) {
             return true;
         }
         List<Integer> keyIndexes = schema.keyColumnIndexes();

@@ -3,6 +3,8 @@ package io.mergepool.node.routing;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.grpc.Context;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -35,14 +37,22 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Divides its rows among the shards and stages them for a {@link BulkCommit}, in bounded memory. */
 final class BulkChangeSet implements ChangeSet {
     private static final class ShardBuffer {
-        final List<byte[]> blocks = new ArrayList<>();
+        final List<Block> blocks = new ArrayList<>();
         long sizeBytes;
     }
+
+    /** @param batchNumber counts the calls of {@link #addRows} */
+    private record Block(byte[] content, long batchNumber) {}
+
+    private record StagedFile(ShardId shard, long firstBatchNumber) {}
 
     private record Upload(CompletableFuture<Void> completion, long sizeBytes) {}
 
@@ -62,6 +72,12 @@ final class BulkChangeSet implements ChangeSet {
     private final Map<Long, TableRows> emptyWritesByTableId = new LinkedHashMap<>();
     private final Map<ShardId, ShardBuffer> buffers = new LinkedHashMap<>();
     private final Deque<Upload> uploads = new ArrayDeque<>();
+    private final List<StagedFile> stagedFiles = new ArrayList<>();
+
+    /** For each savepoint, the number of the next batch. No staged file has rows from both sides of one. */
+    private final List<Long> savepointBatchNumbers = new ArrayList<>();
+
+    private long nextBatchNumber;
     private long bufferedBytes;
     private long uploadingBytes;
 
@@ -95,6 +111,40 @@ final class BulkChangeSet implements ChangeSet {
                 stageLargestBuffer();
             }
         }
+        nextBatchNumber++;
+    }
+
+    @Override
+    public void createSavepoint() {
+        savepointBatchNumbers.add(nextBatchNumber);
+    }
+
+    @Override
+    public void releaseSavepoint() {
+        savepointBatchNumbers.removeLast();
+    }
+
+    @Override
+    public void rollBackToSavepoint() {
+        long firstDiscardedNumber = savepointBatchNumbers.getLast();
+        for (ShardBuffer buffer : buffers.values()) {
+            while (!buffer.blocks.isEmpty() && buffer.blocks.getLast().batchNumber() >= firstDiscardedNumber) {
+                int sizeBytes = buffer.blocks.removeLast().content().length;
+                buffer.sizeBytes -= sizeBytes;
+                bufferedBytes -= sizeBytes;
+                memory.releaseBytes(sizeBytes);
+            }
+        }
+        buffers.values().removeIf(buffer -> buffer.blocks.isEmpty());
+        Predicate<StagedFile> isDiscarded = file -> file.firstBatchNumber() >= firstDiscardedNumber;
+        stagedFiles.stream().filter(isDiscarded).forEach(file -> commit.removeLastFile(file.shard()));
+        stagedFiles.removeIf(isDiscarded);
+        emptyWritesByTableId
+                .keySet()
+                .retainAll(Stream.concat(
+                                buffers.keySet().stream(), stagedFiles.stream().map(StagedFile::shard))
+                        .map(ShardId::getTableId)
+                        .collect(Collectors.toSet()));
     }
 
     private void bufferRows(TableDefinition table, RowBatch rows) {
@@ -104,7 +154,7 @@ final class BulkChangeSet implements ChangeSet {
                     memory.reserveBytes(block.length);
                     ShardBuffer buffer =
                             buffers.computeIfAbsent(id.setShardIndex(shardIndex).build(), _ -> new ShardBuffer());
-                    buffer.blocks.add(block);
+                    buffer.blocks.add(new Block(block, nextBatchNumber));
                     buffer.sizeBytes += block.length;
                     bufferedBytes += block.length;
                 });
@@ -120,10 +170,27 @@ final class BulkChangeSet implements ChangeSet {
         ShardBuffer buffer = requireNonNull(buffers.remove(shard));
         // The file is a copy of the blocks.
         memory.reserveBytes(buffer.sizeBytes);
-        uploads.add(new Upload(commit.stageRows(shard, buffer.blocks), buffer.sizeBytes));
+        stageBlocks(shard, buffer.blocks);
         memory.releaseBytes(buffer.sizeBytes);
         bufferedBytes -= buffer.sizeBytes;
         uploadingBytes += buffer.sizeBytes;
+    }
+
+    private void stageBlocks(ShardId shard, List<Block> blocks) {
+        int start = 0;
+        for (long endBatchNumber : Iterables.concat(savepointBatchNumbers, List.of(Long.MAX_VALUE))) {
+            int end = start;
+            long sizeBytes = 0;
+            while (end < blocks.size() && blocks.get(end).batchNumber() < endBatchNumber) {
+                sizeBytes += blocks.get(end++).content().length;
+            }
+            if (end > start) {
+                List<byte[]> contents = Lists.transform(blocks.subList(start, end), Block::content);
+                uploads.add(new Upload(commit.stageRows(shard, contents), sizeBytes));
+                stagedFiles.add(new StagedFile(shard, blocks.get(start).batchNumber()));
+            }
+            start = end;
+        }
     }
 
     private void awaitOldestUpload() {

@@ -136,8 +136,9 @@ record CommandExecutor(
             case SqlCommand.Engine engine -> executeUpdate(engine, parameters, isLast);
             case SqlCommand.CopyOut copy -> "COPY " + writeCopyData(copy);
             case SqlCommand.Begin begin -> {
-                begin.modes().forEach((name, value) -> settings.setValue(name, value, true));
+                // A refused mode leaves a failed transaction, so that a script's later statements do not commit.
                 block.beginTransaction();
+                begin.modes().forEach((name, value) -> settings.setValue(name, value, true));
                 yield "BEGIN";
             }
             case SqlCommand.Commit _

@@ -84,7 +84,7 @@ public final class PostgresSession implements AutoCloseable {
             throw error;
         }
         this.objects = new PreparedObjects(memory.createChild());
-        this.block = new TransactionBlock(session, settings, objects, memory.createChild());
+        this.block = new TransactionBlock(session, settings, objects);
         this.executor = new CommandExecutor(services, session, access, settings, block, objects, cancellation, writer);
     }
 

@@ -81,6 +81,7 @@ final class SessionSettings {
                 default -> setValue(name, value, false);
             }
         });
+        clearLocalValues();
         initialState = state;
     }
 
@@ -167,6 +168,7 @@ final class SessionSettings {
             throw createUnsupported("%s = %s".formatted(name, SqlErrors.quoteValue(text)));
         }
         State changed = new State(new HashMap<>(state.sessionValues()), new HashMap<>(state.localValues()));
+        changed.localValues().putAll(getTransactionModes());
         if (isLocal || isTransactionMode(name)) {
             changed.localValues().put(Ascii.toLowerCase(name), value);
         } else {
@@ -179,12 +181,15 @@ final class SessionSettings {
     /** Resets all settings but the transaction's modes if {@code name} is null. */
     void resetValue(@Nullable String name, boolean isLocal) {
         if (name == null) {
-            state = new State(
-                    initialState.sessionValues(),
-                    Map.copyOf(Maps.filterKeys(state.localValues(), SessionSettings::isTransactionMode)));
+            state = new State(initialState.sessionValues(), getTransactionModes());
         } else {
             setValue(name, getValue(initialState, name), isLocal);
         }
+    }
+
+    /** A change of their defaults applies only to later transactions. */
+    private Map<String, String> getTransactionModes() {
+        return Map.of(ISOLATION, getValue(ISOLATION), READ_ONLY, getValue(READ_ONLY));
     }
 
     State getState() {

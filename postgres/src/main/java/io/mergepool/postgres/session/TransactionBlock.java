@@ -1,10 +1,7 @@
 package io.mergepool.postgres.session;
 
-import static io.mergepool.query.value.SqlErrors.createUnsupported;
-
 import com.google.common.collect.Lists;
 import io.mergepool.frontend.statement.Transaction;
-import io.mergepool.memory.MemoryReservation;
 import io.mergepool.postgres.wire.PostgresException;
 import io.mergepool.postgres.wire.SqlState;
 import io.mergepool.query.Session;
@@ -15,26 +12,22 @@ import org.jspecify.annotations.Nullable;
 /** The transaction of a connection: explicit after BEGIN, and otherwise implicit until the next ReadyForQuery. */
 final class TransactionBlock {
     private static final int MAX_SAVEPOINT_COUNT = 1000;
-    private static final int SAVEPOINT_BYTES = 2048;
 
-    private record Savepoint(String name, long writeCount, SessionSettings.State settings) {}
+    private record Savepoint(String name, SessionSettings.State settings) {}
 
     private final Session session;
     private final SessionSettings settings;
     private final PreparedObjects objects;
-    private final MemoryReservation savepointMemory;
     private final List<Savepoint> savepoints = new ArrayList<>();
     private SessionSettings.State committedSettings;
     private @Nullable Transaction transaction;
     private boolean isExplicit;
     private boolean isFailed;
 
-    TransactionBlock(
-            Session session, SessionSettings settings, PreparedObjects objects, MemoryReservation savepointMemory) {
+    TransactionBlock(Session session, SessionSettings settings, PreparedObjects objects) {
         this.session = session;
         this.settings = settings;
         this.objects = objects;
-        this.savepointMemory = savepointMemory;
         this.committedSettings = settings.getState();
     }
 
@@ -123,7 +116,7 @@ final class TransactionBlock {
             transaction = null;
         }
         settings.restoreState(committedSettings);
-        removeSavepoints(0);
+        savepoints.clear();
         isExplicit = false;
         isFailed = false;
     }
@@ -145,8 +138,8 @@ final class TransactionBlock {
             throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError(
                     "The transaction has its limit of %d savepoints".formatted(MAX_SAVEPOINT_COUNT));
         }
-        savepointMemory.reserveBytes(SAVEPOINT_BYTES);
-        savepoints.add(new Savepoint(name, getWriteCount(), settings.getState()));
+        getTransaction().createSavepoint();
+        savepoints.add(new Savepoint(name, settings.getState()));
     }
 
     void releaseSavepoint(String name) {
@@ -155,18 +148,16 @@ final class TransactionBlock {
 
     void rollBackToSavepoint(String name) {
         int index = findSavepointIndex(name);
-        if (savepoints.get(index).writeCount() != getWriteCount()) {
-            throw createUnsupported("ROLLBACK TO a savepoint after which rows were written");
-        }
         settings.restoreState(savepoints.get(index).settings());
         removeSavepoints(index + 1);
+        getTransaction().rollBackToSavepoint();
         isFailed = false;
     }
 
     private void removeSavepoints(int retainedCount) {
         while (savepoints.size() > retainedCount) {
             savepoints.removeLast();
-            savepointMemory.releaseBytes(SAVEPOINT_BYTES);
+            getTransaction().releaseSavepoint();
         }
     }
 

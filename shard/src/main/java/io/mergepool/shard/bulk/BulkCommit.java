@@ -119,6 +119,15 @@ public final class BulkCommit implements AutoCloseable {
         return !filesByShard.isEmpty();
     }
 
+    /** Leaves the last staged file of {@code shard} out of the commit. */
+    public void removeLastFile(ShardId shard) {
+        List<FileMetadata> files = requireNonNull(filesByShard.get(shard));
+        removedFiles.add(files.removeLast());
+        if (files.isEmpty()) {
+            filesByShard.remove(shard);
+        }
+    }
+
     /**
      * Commits the staged rows. Without a read set they depend on no stored row, so a conflict only repeats the begin record and the
      * sort. It may be called again.
