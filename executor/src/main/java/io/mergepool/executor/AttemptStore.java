@@ -4,6 +4,7 @@ import io.mergepool.common.GrpcErrors;
 import io.mergepool.format.EncodedFile;
 import io.mergepool.format.encoding.BufferPool;
 import io.mergepool.protocol.FileMetadata;
+import io.mergepool.store.DataFileReads;
 import io.mergepool.store.ObjectStore;
 import io.mergepool.store.TransferClass;
 import java.util.Map;
@@ -36,7 +37,9 @@ final class AttemptStore {
 
     CompletableFuture<byte[]> readRange(FileMetadata file, long offset, int length) {
         return sendRequest(
-                () -> store.get().getRange(file.getName(), offset, length, buffers::acquireBuffer), readBytes, length);
+                () -> DataFileReads.readRange(store.get(), file, offset, length, buffers::acquireBuffer),
+                readBytes,
+                length);
     }
 
     /** Takes over the array of {@code file}. After a failure the store might still read it, so it is not reused. */

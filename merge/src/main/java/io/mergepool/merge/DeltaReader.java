@@ -5,6 +5,7 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.batch.DeltaFile;
 import io.mergepool.format.batch.EncodedBatch;
+import io.mergepool.format.encoding.Bytes;
 import io.mergepool.format.encoding.Prefetcher;
 import io.mergepool.format.vector.ColumnBuffer;
 import io.mergepool.protocol.FileMetadata;
@@ -130,7 +131,14 @@ final class DeltaReader {
     private Deque<Block> parseFile(Read read) {
         byte[] data = RemoteFile.awaitData(read.data, read.file.getSizeBytes(), environment);
         parsedFiles.addLast(data);
-        List<EncodedBatch> batches = DeltaFile.readBlocks(data, Math.toIntExact(read.file.getSizeBytes()));
+        int sizeBytes = Math.toIntExact(read.file.getSizeBytes());
+        int checksum = Bytes.computeCrc32c(data, 0, sizeBytes);
+        if (checksum != read.file.getChecksum()) {
+            throw new MergepoolException(
+                    ErrorCode.CORRUPT_DATA,
+                    "It has checksum %08x, expected %08x".formatted(checksum, read.file.getChecksum()));
+        }
+        List<EncodedBatch> batches = DeltaFile.readBlocks(data, sizeBytes);
         long firstSequence = read.file.getIsStaged() ? read.file.getMinSequence() : DeltaFile.getFirstSequence(data);
         Deque<Block> fileBlocks = new ArrayDeque<>();
         long rowCount = 0;

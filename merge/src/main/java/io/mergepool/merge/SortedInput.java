@@ -254,14 +254,15 @@ final class SortedInput implements RowSlice {
             return reader;
         }
         requestMetadata();
-        BaseFileReader opened =
-                describeErrors(() -> BaseFileReader.openForSinglePass(source, layout, metadata.getSequenceOffset()));
-        if (opened.getRowCount() != metadata.getRowCount()
-                || KeyCodec.compareKeys(opened.getPageFirstKeys(), 0, unplannedKey) != 0) {
+        BaseFileReader opened = describeErrors(() -> {
+            BaseFileReader file = BaseFileReader.openForSinglePass(source, layout, metadata.getSequenceOffset());
+            file.verifyIdentity(metadata);
+            return file;
+        });
+        if (KeyCodec.compareKeys(opened.getPageFirstKeys(), 0, unplannedKey) != 0) {
             throw new MergepoolException(
                     ErrorCode.CORRUPT_DATA,
-                    "Input %s does not have the min_key and the row_count %d of its metadata; it has %d rows"
-                            .formatted(metadata.getName(), metadata.getRowCount(), opened.getRowCount()));
+                    "Input %s does not have the min_key of its metadata".formatted(metadata.getName()));
         }
         for (int columnIndex = 0; columnIndex < layout.columns().size(); columnIndex++) {
             cursors.add(opened.createCursor(columnIndex));

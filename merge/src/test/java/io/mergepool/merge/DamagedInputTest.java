@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.format.Column;
+import io.mergepool.format.ColumnType;
 import io.mergepool.format.EncodedFile;
 import io.mergepool.format.RandomAccessSource;
+import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.DeltaFile;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.index.KeyBloomFilter;
@@ -25,10 +29,13 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -158,6 +165,31 @@ class DamagedInputTest {
         }
     }
 
+    /** The files agree in their size, row count, keys and sequences. */
+    @Test
+    void mergeRejectsAnotherValidFile() {
+        TableSchema schema = new TableSchema(
+                List.of(new Column("id", ColumnType.BIGINT, false), new Column("amount", ColumnType.BIGINT, true)),
+                List.of(0),
+                OptionalInt.empty());
+        List<Function<RowBatch, EncodedFile>> encoders = List.of(
+                rows -> DeltaFile.write("delta", schema, List.of(rows), 1),
+                rows -> BaseFiles.write("base", schema, rows, new long[] {1}));
+        for (Function<RowBatch, EncodedFile> encoder : encoders) {
+            List<EncodedFile> files = Stream.of(5L, 6L)
+                    .map(amount -> {
+                        RowBatchBuilder rows = new RowBatchBuilder(schema.getColumnTypes());
+                        rows.appendValues(List.of(1L, amount), false);
+                        return encoder.apply(rows.build());
+                    })
+                    .toList();
+            assertThat(files.getFirst().metadata().getSizeBytes())
+                    .isEqualTo(files.getLast().metadata().getSizeBytes());
+
+            assertMergeFails(schema, files.getFirst().data(), files.getLast().metadata());
+        }
+    }
+
     @Test
     void readerRejectsFileOfAnotherTable() {
         assertThatThrownBy(() -> BaseFiles.read(base.file().data(), new RandomTable(1_000).schema))
@@ -165,9 +197,13 @@ class DamagedInputTest {
     }
 
     private void assertMergeFails(byte[] data, FileMetadata metadata) {
+        assertMergeFails(base.table().schema, data, metadata);
+    }
+
+    private void assertMergeFails(TableSchema schema, byte[] data, FileMetadata metadata) {
         InMemoryEnvironment environment = new InMemoryEnvironment();
         MergeSpecification specification = MergeSpecification.newBuilder()
-                .setSchema(base.table().schema.toMessage())
+                .setSchema(schema.toMessage())
                 .addInputs(environment.addFile(new EncodedFile(data, metadata)))
                 .build();
 

@@ -14,6 +14,7 @@ import io.mergepool.format.parquet.FileIndex.Section;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
+import io.mergepool.protocol.FileMetadata;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -85,6 +86,21 @@ public final class BaseFileReader {
         BaseFileLayout newLayout = BaseFileLayout.create(schema);
         return new BaseFileReader(
                 newSource, newLayout, new FileIndex(index, newLayout), sequenceOffset, shouldCacheDictionaries);
+    }
+
+    /** Throws CORRUPT_DATA if this is another file than the one that {@code expected} describes. */
+    public void verifyIdentity(FileMetadata expected) {
+        if (getRowCount() != expected.getRowCount()) {
+            throw new MergepoolException(
+                    ErrorCode.CORRUPT_DATA,
+                    "It has %d rows, expected %d".formatted(getRowCount(), expected.getRowCount()));
+        }
+        if (expected.hasMetadataChecksum() && index.metadataChecksum != expected.getMetadataChecksum()) {
+            throw new MergepoolException(
+                    ErrorCode.CORRUPT_DATA,
+                    "It has metadata_checksum=%08x, expected %08x"
+                            .formatted(index.metadataChecksum, expected.getMetadataChecksum()));
+        }
     }
 
     public int getSequenceColumnIndex() {

@@ -276,6 +276,7 @@ public final class BaseFileWriter {
                         .sum())
                 .setColumnCount(layout.sequenceColumnIndex())
                 .setKeyIndexOffset(assembler.getKeyIndexOffset())
+                .setMetadataChecksum(assembler.getMetadataChecksum())
                 .setChecksum((int) checksum.getValue())
                 .build();
         columnWriters.forEach(writer -> writer.getDataPages().clear());

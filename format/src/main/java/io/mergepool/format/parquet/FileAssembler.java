@@ -45,6 +45,7 @@ final class FileAssembler {
 
     private long position = Integer.BYTES;
     private long keyIndexOffset;
+    private int metadataChecksum;
 
     /** @param keyIndexPages empty for a file without a key index */
     FileAssembler(
@@ -73,6 +74,7 @@ final class FileAssembler {
             Util.writeFileMetaData(createFooter(footerGroups), footer);
 
             ByteOutput tail = FileIndex.encodeTail(metadata.toByteArray(), footer.toByteArray());
+            metadataChecksum = Bytes.getInt(tail.getData(), metadata.size());
             addSection(tail.getData(), 0, tail.getSize());
             return concatenateSections(checksum, buffers.acquireBuffer(Math.toIntExact(position)));
         } catch (IOException error) {
@@ -166,6 +168,10 @@ final class FileAssembler {
     /** Returns 0 if the assembled file has no key index. */
     long getKeyIndexOffset() {
         return keyIndexOffset;
+    }
+
+    int getMetadataChecksum() {
+        return metadataChecksum;
     }
 
     /** Appends all column indexes and then all offset indexes to {@code metadata}, which starts at position. */

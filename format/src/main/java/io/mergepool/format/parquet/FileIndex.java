@@ -51,6 +51,7 @@ final class FileIndex {
 
     final long tailOffset;
     final int footerOffsetInTail;
+    final int metadataChecksum;
 
     /** The columns of the layout in [firstAbsentColumn, endAbsentColumn) were added later. Their sections are empty. */
     private final int firstAbsentColumn;
@@ -126,8 +127,9 @@ final class FileIndex {
         long metadataOffset = footerOffset - TRAILER_BYTES - Integer.toUnsignedLong(metadataLength);
         byte[] metadata = readBefore(source, size, size - metadataOffset);
         Bytes.setInt(metadata, metadataLength, 0);
+        metadataChecksum = Bytes.getInt(trailer, 0);
         checkFormat(
-                Bytes.computeCrc32c(metadata, 0, metadata.length) == Bytes.getInt(trailer, 0),
+                Bytes.computeCrc32c(metadata, 0, metadata.length) == metadataChecksum,
                 "the checksum of its metadata does not match");
 
         ByteInput input = new ByteInput(metadata, 0, metadataLength);
@@ -215,6 +217,7 @@ final class FileIndex {
         tail = original.tail;
         tailOffset = original.tailOffset;
         footerOffsetInTail = original.footerOffsetInTail;
+        metadataChecksum = original.metadataChecksum;
         firstAbsentColumn = original.firstAbsentColumn;
         endAbsentColumn = layout.sequenceColumnIndex();
         pages = insertAbsentColumns(original.pages, original.endAbsentColumn, endAbsentColumn);

@@ -8,6 +8,7 @@ import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.FileMetadata;
+import io.mergepool.store.DataFileReads;
 import io.mergepool.store.LifoExecutor;
 import io.mergepool.store.ObjectStore;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -338,7 +339,7 @@ public final class BlockCache implements FileCache, AutoCloseable {
         if (checksum != file.metadata.getChecksum()) {
             discardFiles(List.of(file.metadata.getName()));
         }
-        WholeFileReader.verifyChecksum(file.metadata, checksum);
+        DataFileReads.verifyChecksum(file.metadata, checksum);
     }
 
     private synchronized boolean shouldLoadColumns(BlockCacheFile file, boolean hasNewRows) {

@@ -1,9 +1,8 @@
 package io.mergepool.storage.cache;
 
-import io.mergepool.common.ErrorCode;
-import io.mergepool.common.MergepoolException;
 import io.mergepool.format.encoding.Bytes;
 import io.mergepool.protocol.FileMetadata;
+import io.mergepool.store.DataFileReads;
 import io.mergepool.store.ObjectStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -41,16 +40,8 @@ final class WholeFileReader {
                 }
                 content.put(BlockFetcher.awaitResult(requests.remove()));
             }
-            verifyChecksum(file, Bytes.computeCrc32c(content.array(), 0, content.capacity()));
+            DataFileReads.verifyChecksum(file, Bytes.computeCrc32c(content.array(), 0, content.capacity()));
             consumer.accept(content.array());
-        }
-    }
-
-    static void verifyChecksum(FileMetadata file, int checksum) {
-        if (checksum != file.getChecksum()) {
-            throw new MergepoolException(
-                    ErrorCode.CORRUPT_DATA,
-                    "File %s has checksum %08x, expected %08x".formatted(file.getName(), checksum, file.getChecksum()));
         }
     }
 }

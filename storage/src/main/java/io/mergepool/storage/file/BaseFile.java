@@ -82,14 +82,11 @@ public final class BaseFile extends Segment {
     public static BaseFile open(FileMetadata metadata, TableSchema schema, int fileNumber, FileCache cache) {
         CachedFile source = cache.openFile(metadata);
         try {
-            BaseFileReader reader = readWithRetry(
-                    metadata, cache, () -> BaseFileReader.open(source, schema, metadata.getSequenceOffset()));
-            if (reader.getRowCount() != metadata.getRowCount()) {
-                throw new MergepoolException(
-                        ErrorCode.CORRUPT_DATA,
-                        "File %s has %d rows, expected %d"
-                                .formatted(metadata.getName(), reader.getRowCount(), metadata.getRowCount()));
-            }
+            BaseFileReader reader = readWithRetry(metadata, cache, () -> {
+                BaseFileReader opened = BaseFileReader.open(source, schema, metadata.getSequenceOffset());
+                opened.verifyIdentity(metadata);
+                return opened;
+            });
             return new BaseFile(metadata, source, reader, fileNumber, schema, cache);
         } catch (RuntimeException e) {
             cache.removeFile(metadata);

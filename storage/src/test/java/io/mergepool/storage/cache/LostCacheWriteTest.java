@@ -2,7 +2,10 @@ package io.mergepool.storage.cache;
 
 import static io.mergepool.storage.cache.BlockFile.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.EncodedFile;
@@ -26,8 +29,9 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Slots keep the blocks of another file of the same layout, as after a failed writeback. */
+/** The cache's slots, as after a failed writeback, or the stored object hold another file of the same layout. */
 final class LostCacheWriteTest {
     private static final int ROW_COUNT = 100_000;
     private static final long FIRST_KEY = 1L << 44;
@@ -52,9 +56,8 @@ final class LostCacheWriteTest {
                 createRows(firstKey, IntStream.range(0, ROW_COUNT)),
                 LongStream.rangeClosed(1, ROW_COUNT).toArray());
         bucket.put(name, ByteBuffer.wrap(file.data())).join();
-        return hasIndexOffset
-                ? file.metadata()
-                : file.metadata().toBuilder().clearKeyIndexOffset().build();
+        FileMetadata.Builder metadata = file.metadata().toBuilder();
+        return (hasIndexOffset ? metadata : metadata.clearKeyIndexOffset().clearMetadataChecksum()).build();
     }
 
     /** Fills the slots in the order of the blocks. */
@@ -74,6 +77,25 @@ final class LostCacheWriteTest {
     private static void overwriteSlots(Path blocks, byte[] content) throws IOException {
         try (FileChannel channel = FileChannel.open(blocks, StandardOpenOption.WRITE)) {
             BlockFile.writeFully(channel, ByteBuffer.wrap(content), 0);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesStoredObjectOfAnotherFile(boolean hasMetadataChecksum) {
+        FileMetadata otherFile = storeFile("other", FIRST_KEY + (1L << 40), true);
+        FileMetadata.Builder file = storeFile("own", FIRST_KEY, true).toBuilder();
+        bucket.put(
+                        "own",
+                        ByteBuffer.wrap(bucket.get("other").join().orElseThrow().body()))
+                .join();
+        assertThat(file.getSizeBytes()).isEqualTo(otherFile.getSizeBytes());
+        List<FileMetadata> files = List.of((hasMetadataChecksum ? file : file.clearMetadataChecksum()).build());
+
+        try (BlockCache cache = new BlockCache(bucket, directory, 1L << 30, Long.MAX_VALUE)) {
+            assertThatThrownBy(() -> ShardTable.open(SCHEMA, files, cache))
+                    .hasMessageContainingAll("File own", "checksum")
+                    .matches(error -> MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA));
         }
     }
 
