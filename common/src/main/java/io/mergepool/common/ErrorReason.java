@@ -17,6 +17,8 @@ public enum ErrorReason {
     CONFLICT,
     /** The leader has refused a begin record, because one of its shards has an open one. */
     BULK_COMMIT_IN_PROGRESS,
+    /** An owner is still preparing the commit record of a bulk commit, or has room for it only after merges. Send it again. */
+    BULK_COMMIT_NOT_READY,
     /** An owner no longer has, or never had, a shard's state at the commit position of a query. */
     POSITION_UNAVAILABLE,
     /** A query has waited the whole request timeout for the log of its shards. */

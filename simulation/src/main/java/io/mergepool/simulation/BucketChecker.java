@@ -285,6 +285,7 @@ final class BucketChecker implements SimulatedBucket.Listener {
         }
         long flushedSequence = history.manifest.getFlushedSequence();
         Set<String> bulkNames = KeyRanges.getNames(history.manifest.getBulk().getSortedFilesList());
+        bulkNames.addAll(KeyRanges.getNames(history.manifest.getBulk().getRepeatedFilesList()));
         LedgerStates.listRunNames(history.manifest.getLedger()).forEach(liveNames::remove);
         for (String name : LedgerStates.listRunNames(manifest.getLedger())) {
             liveNames.add(name);

@@ -4,10 +4,7 @@ import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
-import io.mergepool.common.ErrorReason;
-import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
@@ -27,10 +24,8 @@ import io.mergepool.protocol.TenantTable;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.bulk.BulkCommit;
 import io.mergepool.shard.ledger.CommitRecords;
-import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.TestTable.Row;
-import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.testsupport.DetectsRemoval;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,178 +39,17 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.assertj.core.api.Assertions;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** The histories of bulk commits. A row's value is also its version. */
-class BulkCommitTest {
-    /** One bulk commit. */
-    private final class Bulk {
-        final SimulatedNode node;
-        final BulkCommit commit;
-        final CommitRequest.Builder header = CommitRequest.newBuilder();
-
-        Bulk(SimulatedNode node) {
-            this.node = node;
-            this.commit = node.host.createBulkCommit(0, "tenant");
-            header.getRecordBuilder()
-                    .setTenantName("tenant")
-                    .setRequest(
-                            CommitRecords.createIdentity(ScriptedCluster.createRequestId("bulk", ++lastBatchNumber)))
-                    .getOutcomeBuilder()
-                    .setRowCount(1);
-        }
-
-        Bulk stageUpserts(long value, long... ids) {
-            return stageRows(SHARD, script.createUpserts(value, ids));
-        }
-
-        Bulk stageRows(ShardId shard, RowBatch rows) {
-            simulator.waitForResult(commit.stageRows(shard, List.of(BatchCodec.encode(rows))));
-            return this;
-        }
-
-        Bulk takeSnapshot(BlindWriteRule rule) {
-            readRows();
-            header.getReadSetBuilder()
-                    .setPosition(simulator.waitForResult(node.host.readCommitPosition(0)))
-                    .setBlindWriteRule(rule)
-                    .addTablesBuilder()
-                    .setTableId(SHARD.getTableId());
-            try (ShardSnapshot snapshot = script.owner.host.acquireSnapshot(SHARD)) {
-                header.addWritesBuilder()
-                        .setTableId(SHARD.getTableId())
-                        .addBatchesBuilder()
-                        .setSnapshotSequence(snapshot.getLastSequence());
-            }
-            return this;
-        }
-
-        CompletableFuture<CommitRequest> logBeginRecord() {
-            CompletableFuture<CommitRequest> record = new CompletableFuture<>();
-            var _ = commitRows(request -> {
-                        record.complete(request);
-                        return CompletableFuture.completedFuture(CommitOutcome.getDefaultInstance());
-                    })
-                    .exceptionally(error -> {
-                        record.completeExceptionally(error);
-                        return null;
-                    });
-            simulator.advanceTime(Duration.ofSeconds(2));
-            return record;
-        }
-
-        CompletableFuture<CommitOutcome> commitRows(Function<CommitRequest, CompletableFuture<CommitOutcome>> sender) {
-            return commit.commitRows(
-                    header.build(), script.cluster.table.schema().versioning() != null, () -> {}, sender);
-        }
-
-        /** Logs every record, and repeats them as a coordinator does. */
-        CompletableFuture<CommitOutcome> commitRows() {
-            CompletableFuture<CommitOutcome> outcome = commitRows(record -> node.host.commitRecord(0, record, _ -> {}));
-            simulator.advanceTime(Duration.ofSeconds(2));
-            return outcome;
-        }
-
-        CommitRequest sortRows() {
-            return runJobsUntilDone(logBeginRecord());
-        }
-
-        void logCommitRecord(CommitRequest record) {
-            assertThat(simulator
-                            .waitForResult(node.host.commitRecord(0, record, _ -> {}))
-                            .getRowCount())
-                    .isEqualTo(1);
-            commit.close();
-        }
-    }
-
+/** The histories of bulk commits. */
+class BulkCommitTest extends BulkScenario {
     private static final Duration SHORT_RETENTION = Duration.ofSeconds(30);
-
-    private ScriptedCluster script = new ScriptedCluster();
-    private Simulator simulator = script.simulator;
-    private long lastBatchNumber;
-
-    private void useVersionColumn() {
-        useVersionColumn(Duration.ofDays(1));
-    }
-
-    private void useVersionColumn(Duration tombstoneRetention) {
-        script = new ScriptedCluster(
-                new BacklogBound(1_000_000, 1L << 30, 10_000),
-                TestTable.createTable(TestTable.Layout.PARTITIONED_BY_FIRST_KEY).addVersioning(tombstoneRetention));
-        simulator = script.simulator;
-    }
-
-    private <T> T runJobsUntilDone(CompletableFuture<T> result) {
-        for (int round = 0; round < 30 && !result.isDone(); round++) {
-            beginBulkJobs().forEach(ScriptedCluster.Attempt::installResult);
-            simulator.advanceTime(Duration.ofSeconds(1));
-        }
-        return simulator.waitForResult(result);
-    }
-
-    private List<ScriptedCluster.Attempt> beginBulkJobs() {
-        return script.owner.getStatus().getJobsList().stream()
-                .filter(job -> job.getState() == JobStatus.State.QUEUED
-                        && job.getTrigger().equals("bulk_commit"))
-                .map(job -> script.beginAttempt(job.getJob().getJobId()))
-                .toList();
-    }
-
-    private ScriptedCluster.Attempt beginBulkJob() {
-        simulator.advanceTime(Duration.ofSeconds(1));
-        return Iterables.getOnlyElement(beginBulkJobs());
-    }
-
-    /** States which rows the next commit record changes. */
-    private void expectUpserts(long value, long... ids) {
-        expectChanges(TestTable.listChanges(script.createUpserts(value, ids)));
-    }
-
-    private void expectChanges(List<Map.Entry<Long, Optional<Row>>> changes) {
-        script.cluster.bucketChecker.expectBulkChanges(SHARD, changes);
-        TestTable.applyChanges(script.expectedRows, changes);
-    }
-
-    private void commitFeed(RowBatch rows) {
-        simulator.waitForResult(script.commitRows(rows));
-        TestTable.applyChanges(script.expectedRows, TestTable.listChanges(rows));
-    }
-
-    private RowBatch createTombstone(long id) {
-        return script.cluster.table.createBatch(List.of(Map.entry(id, Optional.empty())));
-    }
-
-    /** Repeats the call while the shard is being opened, as a coordinator does. */
-    private void awaitWrites(ShardId shard) {
-        Supplier<CompletableFuture<Void>> read = () -> script.owner.host.awaitAcknowledgedWrites(List.of(shard));
-        simulator.waitForResult(read.get().exceptionallyCompose(_ -> read.get()));
-    }
-
-    private Map<Long, Row> readRows() {
-        awaitWrites(SHARD);
-        return script.queryRows();
-    }
-
-    private void verifyRows() {
-        assertThat(readRows()).isEqualTo(script.expectedRows);
-        script.verifyRows();
-    }
-
-    private static void assertConflict(ThrowingCallable call) {
-        assertThat(GrpcErrors.toMergepoolException(Assertions.catchThrowable(call))
-                        .getReason())
-                .isEqualTo(ErrorReason.CONFLICT);
-    }
 
     @Test
     void addsRowsOnlyAtCommitRecordAndWithoutMemtable() {
@@ -530,7 +364,7 @@ class BulkCommitTest {
         script.cluster.bucket.setFaultScript(_ -> Fault.NONE);
     }
 
-    @DetectsRemoval(SafetyRule.UNAPPLIED_BULK_ENTRY_STAYS_IN_LOG)
+    @Test
     void replaysBeginRecordThatDeadOwnerHadNotStored() {
         SimulatedNode leader = script.owner;
         moveShard("second");
@@ -548,13 +382,16 @@ class BulkCommitTest {
         verifyRows();
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.UNAPPLIED_BULK_ENTRY_STAYS_IN_LOG)
     void replaysCommitRecordThatDeadOwnerHadNotStored() {
         SimulatedNode leader = script.owner;
         moveShard("second");
+        commitFeed(script.createUpserts(1, 1));
         Bulk bulk = new Bulk(leader).stageUpserts(2, 1, 2);
         CommitRequest record = bulk.sortRows();
         failManifestWrites();
+        // The commit record waits for the swap that stores this request, while its owner keeps fetching.
+        script.requestCompaction(true);
         expectUpserts(2, 1, 2);
         bulk.logCommitRecord(record);
 
@@ -632,17 +469,19 @@ class BulkCommitTest {
         useVersionColumn();
         simulator.advanceTime(ScriptedCluster.COLLECTION_DURATION);
         Bulk bulk = new Bulk(script.owner).stageUpserts(6, 1, 2);
-        CommitRequest record = bulk.sortRows();
+        CompletableFuture<CommitOutcome> outcome = bulk.commitRows();
+        ScriptedCluster.Attempt sort = beginBulkJob();
         commitFeed(script.createUpserts(5, 1));
         ScriptedCluster.Attempt merge = script.beginDeltaMerge();
 
-        expectUpserts(6, 1, 2);
         script.owner.backgroundDelay = () -> Duration.ofSeconds(20);
-        bulk.logCommitRecord(record);
+        sort.installResult();
         simulator.advanceTime(Duration.ofSeconds(1));
         script.owner.backgroundDelay = () -> Duration.ZERO;
         merge.installResult();
 
+        expectUpserts(6, 1, 2);
+        simulator.waitForResult(outcome);
         assertThat(readRows()).isEqualTo(script.expectedRows);
     }
 

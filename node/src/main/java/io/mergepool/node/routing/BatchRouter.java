@@ -115,12 +115,15 @@ public final class BatchRouter {
         return write.build();
     }
 
-    ChangeSet createBulkChangeSet(Session session, Runnable cancellationCheck) {
+    ChangeSet createBulkChangeSet(TenantCredential caller, Session session, Runnable cancellationCheck) {
         return new BulkChangeSet(
                 session,
-                cancellationCheck,
+                () -> {
+                    caller.checkToken(catalog.getSnapshot());
+                    cancellationCheck.run();
+                },
                 host.createBulkCommit(getTenant(session.tenantName()).getHomeStreamIndex(), session.tenantName()),
-                table -> catalog.getSnapshot().getActiveTable(table).keyCodec());
+                table -> catalog.getSnapshot().getActiveTable(table));
     }
 
     /** Completes when the record is durable. After any error but UNAVAILABLE, this call has stored none of it. */

@@ -11,9 +11,9 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
-import io.mergepool.format.key.KeyCodec;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
+import io.mergepool.node.catalog.CatalogSnapshot;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.RequestId;
@@ -64,7 +64,9 @@ final class BulkChangeSet implements ChangeSet {
     private final Session session;
     private final Runnable cancellationCheck;
     private final BulkCommit commit;
-    private final Function<TableDefinition, KeyCodec> getKeyCodec;
+    /** Throws STALE_CATALOG for a dropped table. */
+    private final Function<TableDefinition, CatalogSnapshot.Table> getActiveTable;
+
     private final MemoryReservation memory;
     /** Measures the current wait, for an upload or for the commit. */
     private final Stopwatch stopwatch = Stopwatch.createStarted();
@@ -85,11 +87,11 @@ final class BulkChangeSet implements ChangeSet {
             Session session,
             Runnable cancellationCheck,
             BulkCommit commit,
-            Function<TableDefinition, KeyCodec> getKeyCodec) {
+            Function<TableDefinition, CatalogSnapshot.Table> getActiveTable) {
         this.session = session;
         this.cancellationCheck = cancellationCheck;
         this.commit = commit;
-        this.getKeyCodec = getKeyCodec;
+        this.getActiveTable = getActiveTable;
         this.memory = session.createReservation(MemoryUse.INGEST);
     }
 
@@ -149,7 +151,7 @@ final class BulkChangeSet implements ChangeSet {
 
     private void bufferRows(TableDefinition table, RowBatch rows) {
         ShardId.Builder id = ShardId.newBuilder().setTableId(table.tableId());
-        BatchCodec.encodeByShard(rows, getKeyCodec.apply(table), table.shardCount())
+        BatchCodec.encodeByShard(rows, getActiveTable.apply(table).keyCodec(), table.shardCount())
                 .forEach((shardIndex, block) -> {
                     memory.reserveBytes(block.length);
                     ShardBuffer buffer =
@@ -198,6 +200,7 @@ final class BulkChangeSet implements ChangeSet {
         stopwatch.reset().start();
         while (!upload.completion.isDone()) {
             checkWait();
+            commit.checkStore();
             upload.completion
                     .copy()
                     .completeOnTimeout(null, CANCELLATION_CHECK_MILLIS, TimeUnit.MILLISECONDS)
@@ -211,6 +214,9 @@ final class BulkChangeSet implements ChangeSet {
     private void checkWait() {
         cancellationCheck.run();
         session.checkNotCancelled();
+        for (TableRows write : emptyWritesByTableId.values()) {
+            var _ = getActiveTable.apply(write.table());
+        }
         Duration timeout = session.limits().queryTimeout();
         if (stopwatch.elapsed().compareTo(timeout) > 0) {
             throw new MergepoolException(

@@ -4,12 +4,9 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.BulkStep;
-import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.LogEntry;
-import io.mergepool.protocol.Manifest;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
-import io.mergepool.shard.compaction.KeyRanges;
 import io.mergepool.shard.ownership.OwnedShard;
 import io.mergepool.shard.ownership.StoredManifest;
 import io.mergepool.shard.wal.LogPosition;
@@ -17,25 +14,18 @@ import io.mergepool.shard.wal.ShardLog;
 import io.mergepool.shard.write.LogApplier;
 import io.mergepool.shard.write.ShardHeadroom;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Applies a shard's BULK entries, and passes all others on. Such an entry is alone in its slot. It is applied by one manifest
- * swap after all earlier entries are flushed, and later entries wait for that. Event loop only.
+ * Applies the commit record of a bulk commit to a shard, and passes all earlier entries on. One manifest swap makes the files live,
+ * and the shard is then opened again, which resolves their visibility. The next epoch replays the later entries. Event loop only.
  */
 public final class BulkApplier implements ShardLog.Subscriber {
-    /** @param completion completes when the entries are passed on or applied */
-    private record Delivery(LogPosition position, List<LogEntry> entries, CompletableFuture<Void> completion) {}
-
     private static final Logger LOGGER = LoggerFactory.getLogger(BulkApplier.class);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
@@ -43,10 +33,11 @@ public final class BulkApplier implements ShardLog.Subscriber {
     private final OwnedShard shard;
     private final LogApplier applier;
 
-    /** The first one has the BULK entry that is being applied. The shard gives no credit meanwhile, which bounds the others. */
-    private final Deque<Delivery> waitingDeliveries = new ArrayDeque<>();
+    /** Fails when the shard is released, and never succeeds. */
+    private final CompletableFuture<Void> release = new CompletableFuture<>();
 
-    private boolean isStopped;
+    /** The slot of the commit record that is being applied, or Long.MAX_VALUE. */
+    private long commitSlot = Long.MAX_VALUE;
 
     public BulkApplier(HostContext context, OwnedShard shard, LogApplier applier) {
         this.context = context;
@@ -54,125 +45,76 @@ public final class BulkApplier implements ShardLog.Subscriber {
         this.applier = applier;
     }
 
+    private boolean hasCommitRecord() {
+        return commitSlot != Long.MAX_VALUE;
+    }
+
     @Override
     public void handleBatches(LogPosition position, List<LogEntry> batches) {
-        if (waitingDeliveries.isEmpty() && !batches.getFirst().hasBulk()) {
-            applier.handleBatches(position, batches);
+        if (hasCommitRecord()) {
             return;
         }
-        waitingDeliveries.add(new Delivery(position, batches, new CompletableFuture<>()));
-        if (waitingDeliveries.size() == 1) {
-            flushEarlierEntries();
+        // A BULK entry is alone in its slot.
+        BulkStep step = batches.getFirst().getBulk();
+        if (step.hasCommittedBeginSlot()) {
+            commitSlot = position.firstSlot();
+            shard.getBulkPreparer().handleCommitRecord();
+            // After a grant, neither the flush nor the comparison of versions has anything to do. Format version 4 had
+            // no grants.
+            applier.runAfterDeliveries(() -> context.handleResult(
+                    shard.getFlusher().flushAll(),
+                    _ -> shard.getManifestWriter()
+                            .runAfterEdits(() -> applyCommit(step.getCommittedBeginSlot(), position.endSlot()))));
+            return;
         }
-    }
-
-    private void flushEarlierEntries() {
-        applier.runAfterDeliveries(() -> context.handleResult(shard.getFlusher().flushAll(), _ -> {
-            if (!isStopped) {
-                applyStep(waitingDeliveries.getFirst());
-            }
-        }));
-    }
-
-    private void applyStep(Delivery delivery) {
-        BulkStep step = delivery.entries.getFirst().getBulk();
         if (step.hasBegin()) {
-            shard.getBulkSorter().cancelSort();
-            editManifest(
-                    manifest ->
-                            BulkManifests.reserveSequences(manifest, delivery.position.firstSlot(), step.getBegin()),
-                    () -> {
-                        applier.skipSequences(
-                                BulkManifests.countReservedSequences(shard.getManifest(), step.getBegin()));
-                        resumeDeliveries();
-                    });
-        } else if (step.hasCommittedBeginSlot()) {
-            // The coordinator may have read the sorted files from a swap whose response is still in flight.
-            shard.getManifestWriter().runAfterEdits(() -> applyCommit(step.getCommittedBeginSlot()));
-        } else if (BulkManifests.hasReservation(shard.getManifest(), step.getAbortedBeginSlot())) {
-            shard.getBulkSorter().cancelSort();
-            editManifest(manifest -> manifest.toBuilder().clearBulk().build(), this::resumeDeliveries);
-        } else {
-            resumeDeliveries();
+            shard.getBulkSorter().handleBeginRecord(position.firstSlot());
+        } else if (step.hasAbortedBeginSlot()) {
+            shard.getBulkSorter().endReservations(step.getAbortedBeginSlot());
         }
+        applier.handleBatches(position, batches);
     }
 
-    /** The visibility of the files is resolved by opening the shard again. */
-    private void applyCommit(long beginSlot) {
-        Manifest manifest = shard.getManifest();
-        if (isStopped) {
+    private void applyCommit(long beginSlot, long nextSlot) {
+        if (release.isDone()) {
             return;
         }
-        if (!BulkManifests.hasReservation(manifest, beginSlot)) {
+        if (!BulkManifests.hasReservation(shard.getManifest(), beginSlot)) {
             shard.handleDamage(new MergepoolException(
                     ErrorCode.CORRUPT_DATA,
                     "Object %s lacks the committed rows of begin_slot=%d"
                             .formatted(BucketLayout.getManifestKey(shard.getId()), beginSlot)));
-            return;
+        } else if (BulkManifests.hasUncomparedRows(shard.getManifest())) {
+            Runnable repeat = () -> applyCommit(beginSlot, nextSlot);
+            context.handleResult(
+                    HiddenVersionWriter.storeRepeatedFiles(context, shard, () -> !release.isDone()),
+                    _ -> repeat.run(),
+                    error -> handleReadError(error, repeat));
+        } else {
+            shard.getBulkPreparer()
+                    .commitFiles(manifest ->
+                            StoredManifest.setNextSlot(BulkManifests.commitReservation(manifest), nextSlot));
         }
-        CompletableFuture<List<FileMetadata>> repeatedFiles =
-                HiddenVersionWriter.writeFiles(context, manifest, () -> !isStopped);
-        shard.getCollector().pinFiles(KeyRanges.getNames(manifest.getFilesList()), repeatedFiles);
-        context.handleResult(
-                repeatedFiles,
-                files -> {
-                    if (!isStopped) {
-                        editManifest(current -> BulkManifests.commitReservation(current, files), () -> {});
-                        shard.reopenShard();
-                    }
-                },
-                error -> handleReadError(manifest, error));
     }
 
-    private void handleReadError(Manifest manifest, Throwable error) {
-        if (!isStopped && MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA)) {
+    private void handleReadError(Throwable error, Runnable repeat) {
+        if (!release.isDone() && MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA)) {
             shard.releaseUnreadableShard(error);
         } else {
-            LOGGER.warn("Cannot yet apply a bulk commit to {}", StoredManifest.describeShard(manifest), error);
-            context.scheduleTask(
-                    RETRY_DELAY, () -> applyCommit(manifest.getBulk().getBeginSlot()));
+            LOGGER.warn(
+                    "Cannot yet apply a bulk commit to {}", StoredManifest.describeShard(shard.getManifest()), error);
+            context.scheduleTask(RETRY_DELAY, repeat);
         }
     }
 
-    private void editManifest(UnaryOperator<Manifest> edit, Runnable durabilityHandler) {
-        long nextSlot = waitingDeliveries.getFirst().position.endSlot();
-        shard.getManifestWriter()
-                .editManifest(
-                        manifest -> StoredManifest.setNextSlot(edit.apply(manifest), nextSlot), durabilityHandler);
-    }
-
-    private void resumeDeliveries() {
-        if (isStopped) {
-            return;
-        }
-        // The waiting entries depend on whether the manifest has a reservation, and its listener runs only later.
-        applier.handleManifestChange();
-        shard.getCollector().requestSweep();
-        List<Delivery> finished = new ArrayList<>(List.of(waitingDeliveries.removeFirst()));
-        while (!waitingDeliveries.isEmpty()
-                && !waitingDeliveries.getFirst().entries.getFirst().hasBulk()) {
-            Delivery delivery = waitingDeliveries.removeFirst();
-            applier.handleBatches(delivery.position, delivery.entries);
-            finished.add(delivery);
-        }
-        applier.applyBatches();
-        if (!waitingDeliveries.isEmpty()) {
-            flushEarlierEntries();
-        }
-        finished.forEach(delivery -> delivery.completion.complete(null));
-    }
-
-    /** Calls {@code task} at a time when every received entry is applied or passed on. */
+    /** Calls {@code task}, unless a commit record is being applied. The result then fails when the shard is released. */
     public CompletableFuture<Void> callWhenIdle(Supplier<CompletableFuture<Void>> task) {
-        return waitingDeliveries.isEmpty()
-                ? task.get()
-                : waitingDeliveries.getLast().completion.thenCompose(_ -> callWhenIdle(task));
+        return hasCommitRecord() ? release.copy() : task.get();
     }
 
-    /** Leaves the waiting entries to the next owner. */
+    /** Leaves a commit record that is not yet applied to the next owner. */
     public void stopApplying(MergepoolException error) {
-        isStopped = true;
-        waitingDeliveries.forEach(delivery -> delivery.completion.completeExceptionally(error));
+        release.completeExceptionally(error);
     }
 
     @Override
@@ -182,25 +124,18 @@ public final class BulkApplier implements ShardLog.Subscriber {
 
     @Override
     public CompletableFuture<Void> getPublication(long endSlot) {
-        for (Delivery delivery : waitingDeliveries.reversed()) {
-            if (delivery.position.firstSlot() < endSlot) {
-                return delivery.completion.thenCompose(_ -> applier.getPublication(endSlot));
-            }
-        }
-        return applier.getPublication(endSlot);
+        return commitSlot < endSlot ? release.copy() : applier.getPublication(endSlot);
     }
 
     @Override
     public long findOldestUnflushedSlot() {
         long slot = applier.findOldestUnflushedSlot();
-        return waitingDeliveries.isEmpty() || SafetyRule.UNAPPLIED_BULK_ENTRY_STAYS_IN_LOG.isRemoved()
-                ? slot
-                : Math.min(slot, waitingDeliveries.getFirst().position.firstSlot());
+        return SafetyRule.UNAPPLIED_BULK_ENTRY_STAYS_IN_LOG.isEnforced() ? Math.min(slot, commitSlot) : slot;
     }
 
     @Override
     public Optional<ShardHeadroom> findHeadroom() {
-        return waitingDeliveries.isEmpty() ? applier.findHeadroom() : Optional.empty();
+        return hasCommitRecord() ? Optional.empty() : applier.findHeadroom();
     }
 
     @Override

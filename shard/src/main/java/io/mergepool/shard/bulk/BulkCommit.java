@@ -23,6 +23,7 @@ import io.mergepool.protocol.StagedRows;
 import io.mergepool.protocol.TableWrite;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
+import io.mergepool.shard.catalog.CatalogPreconditions;
 import io.mergepool.shard.ownership.StoredManifest;
 import io.mergepool.shard.wal.GroupLog;
 import java.time.Duration;
@@ -31,6 +32,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -55,6 +57,12 @@ public final class BulkCommit implements AutoCloseable {
 
     private static final Backoff POLL_BACKOFF = Backoff.ofMillis(50, 400);
 
+    /** Short enough that the leader keeps delaying the shards' writes, and the owners keep what they have prepared. */
+    private static final Duration UNPREPARED_RETRY_DELAY = Duration.ofMillis(20);
+
+    /** Long enough that the other owners end their preparations, which delay installs. */
+    private static final Duration NOT_READY_RETRY_DELAY = Duration.ofSeconds(1);
+
     private final HostContext context;
     private final LoopCaller caller;
     private final GroupLog log;
@@ -68,6 +76,9 @@ public final class BulkCommit implements AutoCloseable {
     private final List<FileMetadata> removedFiles = new ArrayList<>();
 
     private volatile boolean isClosed;
+
+    /** The slot of the last begin record, until its commit record is acknowledged. */
+    private volatile OptionalLong openBeginSlot = OptionalLong.empty();
 
     BulkCommit(
             HostContext context,
@@ -145,8 +156,12 @@ public final class BulkCommit implements AutoCloseable {
         CommitRequest begin = createBeginRecord(header, hasVersionColumns);
         return caller.callAsync(() -> context.continueOnLoop(HostContext.combineFutures(uploads))
                         .thenCompose(_ -> logBeginRecord(begin, waitCheck, 0))
-                        .thenCompose(beginSlot -> awaitSortedFiles(beginSlot, waitCheck)
-                                .thenCompose(_ -> sender.apply(createCommitRecord(header, beginSlot)))))
+                        .thenCompose(beginSlot -> {
+                            openBeginSlot = OptionalLong.of(beginSlot);
+                            return awaitSortedFiles(beginSlot, waitCheck)
+                                    .thenCompose(_ -> logCommitRecord(
+                                            () -> sender.apply(createCommitRecord(header, beginSlot)), waitCheck));
+                        }))
                 .exceptionallyCompose(error -> !header.hasReadSet()
                                 && GrpcErrors.toMergepoolException(error).getReason() == ErrorReason.CONFLICT
                         ? caller.callAsync(() -> awaitBackoff(waitCheck, 0))
@@ -237,10 +252,39 @@ public final class BulkCommit implements AutoCloseable {
 
     private CompletableFuture<Void> awaitBackoff(Runnable waitCheck, int retryIndex) {
         waitCheck.run();
+        return awaitDelay(POLL_BACKOFF.computeDelay(retryIndex, context.environment.random()));
+    }
+
+    private CompletableFuture<Void> awaitDelay(Duration delay) {
         CompletableFuture<Void> expiry = new CompletableFuture<>();
-        context.scheduleTask(
-                POLL_BACKOFF.computeDelay(retryIndex, context.environment.random()), () -> expiry.complete(null));
+        context.scheduleTask(delay, () -> expiry.complete(null));
         return expiry;
+    }
+
+    /** Sends the record until the owners are ready for it. At the timeout it fails with their last refusal, which names the limit. */
+    private CompletableFuture<CommitOutcome> logCommitRecord(
+            Supplier<CompletableFuture<CommitOutcome>> sendRecord, Runnable waitCheck) {
+        return sendRecord
+                .get()
+                .thenApply(outcome -> {
+                    if (outcome.hasRowCount()) {
+                        // The outcome may be that of another attempt, and the owners then find the staged files
+                        // deleted.
+                        openBeginSlot = OptionalLong.empty();
+                    }
+                    return outcome;
+                })
+                .exceptionallyCompose(failure -> {
+                    MergepoolException refusal = GrpcErrors.toMergepoolException(failure);
+                    if (refusal.getReason() != ErrorReason.BULK_COMMIT_NOT_READY) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    return caller.callAsync(() -> awaitDelay(refusal.getRetryAfter())
+                            .thenRun(waitCheck)
+                            .exceptionallyCompose(error -> CompletableFuture.failedFuture(
+                                    MergepoolException.hasCode(error, ErrorCode.UNAVAILABLE) ? refusal : error))
+                            .thenCompose(_ -> logCommitRecord(sendRecord, waitCheck)));
+                });
     }
 
     /** Polls one manifest at a time. */
@@ -254,12 +298,22 @@ public final class BulkCommit implements AutoCloseable {
 
     private CompletableFuture<Void> pollManifest(ShardId shard, long beginSlot, Runnable waitCheck, int retryIndex) {
         return StoredManifest.readManifest(context.store, shard).thenCompose(stored -> {
-            Manifest manifest = stored.filter(value -> !value.getIsDropped())
-                    .orElseThrow(() -> new MergepoolException(
-                            ErrorCode.NOT_FOUND,
-                            "The table does not exist any more: shard=%s".formatted(BucketLayout.formatShard(shard))));
+            Manifest manifest = stored.orElseThrow(() -> new MergepoolException(
+                    ErrorCode.NOT_FOUND, "Object %s is missing".formatted(BucketLayout.getManifestKey(shard))));
+            if (manifest.getIsDropped()) {
+                // The tenant may have been deleted with the table.
+                waitCheck.run();
+                throw CatalogPreconditions.createStaleError(
+                        "The table does not exist any more: shard=%s".formatted(BucketLayout.formatShard(shard)));
+            }
+            if (BulkManifests.hasFailure(manifest, beginSlot)) {
+                throw new MergepoolException(
+                        ErrorCode.UNAVAILABLE, manifest.getBulkFailure().getCause());
+            }
             if (manifest.getLog().getNextSlot() > beginSlot) {
-                checkReservation(manifest, beginSlot);
+                if (!BulkManifests.hasReservation(manifest, beginSlot)) {
+                    throw createEndedError(beginSlot);
+                }
                 if (manifest.getBulk().getIsSorted()) {
                     return CompletableFuture.completedFuture(null);
                 }
@@ -269,20 +323,6 @@ public final class BulkCommit implements AutoCloseable {
         });
     }
 
-    private static void checkReservation(Manifest manifest, long beginSlot) {
-        if (!BulkManifests.hasReservation(manifest, beginSlot)) {
-            throw createEndedError(beginSlot);
-        }
-        if (!manifest.getBulk().getFailureCause().isEmpty()) {
-            throw new MergepoolException(
-                    ErrorCode.UNAVAILABLE,
-                    "The pool cannot sort the rows of %s: %s"
-                            .formatted(
-                                    StoredManifest.describeShard(manifest),
-                                    manifest.getBulk().getFailureCause()));
-        }
-    }
-
     public static MergepoolException createEndedError(long beginSlot) {
         return new MergepoolException(
                 ErrorCode.RETRY_LATER,
@@ -290,11 +330,58 @@ public final class BulkCommit implements AutoCloseable {
                 "The bulk commit was aborted, or the log's leader has changed: begin_slot=" + beginSlot);
     }
 
-    /** Starts to delete the staged files. Unless a commit record precedes that, the owners then log an abort record. */
+    /** Returns the refusal of a commit record whose owners have not finished preparing it. */
+    public static MergepoolException createUnpreparedError() {
+        return new MergepoolException(
+                ErrorCode.RETRY_LATER,
+                ErrorReason.BULK_COMMIT_NOT_READY,
+                "No row was changed, because the owners of the shards have not finished preparing the commit",
+                null,
+                UNPREPARED_RETRY_DELAY);
+    }
+
+    /** Returns an owner's refusal of a commit record for a {@code cause} that can end by itself. */
+    public static MergepoolException createNotReadyError(MergepoolException cause) {
+        return new MergepoolException(
+                ErrorCode.RETRY_LATER,
+                ErrorReason.BULK_COMMIT_NOT_READY,
+                String.valueOf(cause.getMessage()),
+                cause,
+                NOT_READY_RETRY_DELAY);
+    }
+
+    /** Throws UNAVAILABLE while the store refuses a write of this node, as it may that of a staged file. Thread-safe. */
+    public void checkStore() {
+        context.store.findRefusal().ifPresent(cause -> {
+            throw new MergepoolException(ErrorCode.UNAVAILABLE, "The object store refuses writes: " + cause);
+        });
+    }
+
+    /** The leader orders the record against a commit record in flight. It ends the begin record at the first call that arrives. */
+    private void logAbortRecord(long beginSlot) {
+        CommitRequest abort = CommitRequest.newBuilder()
+                .setRecord(CommitRecord.newBuilder().setTenantName(tenantName))
+                .addAllWrites(createWrites(_ -> BulkStep.newBuilder().setAbortedBeginSlot(beginSlot)))
+                .build();
+        context.executeOnLoop(() -> {
+            var _ = log.commitRecord(
+                    streamIndex,
+                    abort,
+                    unavailableShard -> unavailableShard.ifPresent(shard -> {
+                        throw context.createNotOwnerError(shard);
+                    }));
+        });
+    }
+
+    /**
+     * Starts to abort the begin record, unless it is committed, and to delete the staged files. If the abort record is not logged, the
+     * owners log one when they find those deleted.
+     */
     @Override
     public void close() {
         isClosed = true;
         closeHandler.run();
+        openBeginSlot.ifPresent(this::logAbortRecord);
         List<String> names = Stream.concat(filesByShard.values().stream().flatMap(List::stream), removedFiles.stream())
                 .map(FileMetadata::getName)
                 .toList();

@@ -11,7 +11,6 @@ import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.compaction.KeyRanges;
 import io.mergepool.shard.compaction.TombstoneRetention;
-import io.mergepool.shard.ownership.StoredManifest;
 import java.util.List;
 
 /** The manifest edits of a bulk commit. */
@@ -22,14 +21,12 @@ public final class BulkManifests {
      * Returns whether the rows of the reservation get their sequences at the commit record. With a version column they cannot,
      * because they would then hide the higher versions that were written meanwhile.
      */
-    private static boolean defersSequences(Manifest manifest, StagedRows rows) {
-        return rows.getIsBlind()
-                && !manifest.getSchema().hasVersioning()
-                && SafetyRule.BLIND_BULK_ROWS_FOLLOW_EARLIER_WRITES.isEnforced();
+    private static boolean defersSequences(boolean hasVersionColumn, StagedRows rows) {
+        return rows.getIsBlind() && !hasVersionColumn && SafetyRule.BLIND_BULK_ROWS_FOLLOW_EARLIER_WRITES.isEnforced();
     }
 
-    static long countReservedSequences(Manifest manifest, StagedRows rows) {
-        return defersSequences(manifest, rows) ? 0 : KeyRanges.sumRows(rows.getFilesList());
+    public static long countReservedSequences(boolean hasVersionColumn, StagedRows rows) {
+        return defersSequences(hasVersionColumn, rows) ? 0 : KeyRanges.sumRows(rows.getFilesList());
     }
 
     /** Returns the first sequence of the staged rows, or Long.MAX_VALUE if {@code manifest} has no reservation. */
@@ -41,7 +38,7 @@ public final class BulkManifests {
         return manifest.getBulk().getRows().getFilesList().getLast().getMaxSequence();
     }
 
-    /** Returns the prefix of the delta files that the owner writes for the reservation. */
+    /** Returns the prefix of the files that the owner writes for the reservation. */
     static String getDeltaPrefix(Manifest manifest) {
         return BucketLayout.getEpochPrefix(manifest.getShard(), manifest.getEpoch()) + "bulk-"
                 + manifest.getBulk().getBeginSlot() + (manifest.getBulk().getIsSorted() ? "-repeated/" : "/");
@@ -55,17 +52,34 @@ public final class BulkManifests {
         return manifest.hasBulk() && manifest.getBulk().getBeginSlot() == beginSlot;
     }
 
-    /** Gives {@code rows} the sequences after flushed_sequence. It replaces an earlier reservation, which no leader would commit. */
-    static Manifest reserveSequences(Manifest manifest, long beginSlot, StagedRows rows) {
-        long offset = manifest.getFlushedSequence();
+    /** Gives {@code rows} the sequences after {@code lastSequence}. It replaces an earlier reservation, which no leader would commit. */
+    public static Manifest reserveSequences(Manifest manifest, long beginSlot, StagedRows rows, long lastSequence) {
         StagedRows.Builder reserved = rows.toBuilder();
         reserved.getFilesBuilderList()
-                .forEach(file -> file.setMinSequence(offset + file.getMinSequence())
-                        .setMaxSequence(offset + file.getMaxSequence()));
-        return manifest.toBuilder()
+                .forEach(file -> file.setMinSequence(lastSequence + file.getMinSequence())
+                        .setMaxSequence(lastSequence + file.getMaxSequence()));
+        long reservedCount = countReservedSequences(manifest.getSchema().hasVersioning(), rows);
+        // A flush that ends with a truncation has rows from after the begin record.
+        return removeReservation(manifest, beginSlot - 1).toBuilder()
                 .setBulk(BulkReservation.newBuilder().setBeginSlot(beginSlot).setRows(reserved))
-                .setFlushedSequence(offset + countReservedSequences(manifest, rows))
+                .setFlushedSequence(Math.max(manifest.getFlushedSequence(), lastSequence + reservedCount))
                 .build();
+    }
+
+    /** Removes the reservation and the failure, unless they belong to a begin record after {@code beginSlot}. */
+    public static Manifest removeReservation(Manifest manifest, long beginSlot) {
+        Manifest.Builder result = manifest.toBuilder();
+        if (manifest.getBulk().getBeginSlot() <= beginSlot) {
+            result.clearBulk();
+        }
+        if (manifest.getBulkFailure().getBeginSlot() <= beginSlot) {
+            result.clearBulkFailure();
+        }
+        return result.build();
+    }
+
+    static boolean hasFailure(Manifest manifest, long beginSlot) {
+        return manifest.hasBulkFailure() && manifest.getBulkFailure().getBeginSlot() == beginSlot;
     }
 
     /** Stores the {@code outputs} of the reservation's job as one run. */
@@ -77,24 +91,51 @@ public final class BulkManifests {
         return result.build();
     }
 
-    /** @param repeatedFiles the result of the {@link HiddenVersionWriter} */
-    static Manifest commitReservation(Manifest manifest, List<FileMetadata> repeatedFiles) {
-        if (defersSequences(manifest, manifest.getBulk().getRows())) {
+    /** Returns whether the {@link HiddenVersionWriter} has yet to compare the sorted rows with some of the flushed ones. */
+    static boolean hasUncomparedRows(Manifest manifest) {
+        return manifest.getSchema().hasVersioning()
+                && manifest.getBulk().getSortedFilesCount() > 0
+                && manifest.getFlushedSequence() > getLastReservedSequence(manifest)
+                && manifest.getFlushedSequence() != manifest.getBulk().getComparedSequence()
+                && SafetyRule.BULK_COMMIT_REPEATS_HIDDEN_VERSIONS.isEnforced();
+    }
+
+    /** Stores the {@code files} that the {@link HiddenVersionWriter} has written for {@code compared}, if its reservation remains. */
+    static Manifest recordRepeatedFiles(Manifest manifest, Manifest compared, List<FileMetadata> files) {
+        if (!hasReservation(manifest, compared.getBulk().getBeginSlot())) {
+            return manifest;
+        }
+        Manifest.Builder result = manifest.toBuilder();
+        result.getBulkBuilder()
+                .clearRepeatedFiles()
+                .addAllRepeatedFiles(files)
+                .setComparedSequence(compared.getFlushedSequence());
+        return result.build();
+    }
+
+    /** Makes the files of the reservation live. The result lacks the repeated files while {@link #hasUncomparedRows}. */
+    static Manifest commitReservation(Manifest manifest) {
+        BulkReservation reservation = manifest.getBulk();
+        if (defersSequences(manifest.getSchema().hasVersioning(), reservation.getRows())) {
             return appendSortedFiles(manifest);
         }
         Manifest.Builder result =
                 TombstoneRetention.restartRetention(manifest, getFirstReservedSequence(manifest)).toBuilder()
                         .clearBulk()
-                        .addAllFiles(manifest.getBulk().getSortedFilesList());
+                        .addAllFiles(reservation.getSortedFilesList());
         // Such a checkpoint claims to reflect the reserved sequences.
         if (manifest.getVisibility().getMaxSequence() >= getFirstReservedSequence(manifest)) {
             result.clearVisibility();
         }
-        Manifest committed = result.build();
-        for (FileMetadata file : repeatedFiles) {
-            committed = StoredManifest.addDeltaFile(committed, file);
+        if (!hasUncomparedRows(manifest)) {
+            long runId = manifest.getLastRunId() + 1;
+            for (FileMetadata file : reservation.getRepeatedFilesList()) {
+                result.addFiles(file.toBuilder().setRunId(runId))
+                        .setLastRunId(runId)
+                        .setFlushedSequence(file.getMaxSequence());
+            }
         }
-        return committed;
+        return result.build();
     }
 
     /** Makes the sorted files live, with the sequences after flushed_sequence. */

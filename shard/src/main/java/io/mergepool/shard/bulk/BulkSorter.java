@@ -2,13 +2,13 @@ package io.mergepool.shard.bulk;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.protocol.BulkFailure;
 import io.mergepool.protocol.BulkReservation;
 import io.mergepool.protocol.BulkStep;
 import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.JobStatus;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.shard.HostContext;
-import io.mergepool.shard.compaction.KeyRanges;
 import io.mergepool.shard.compaction.MergeJob;
 import io.mergepool.shard.ownership.OwnedShard;
 import io.mergepool.shard.ownership.StoredManifest;
@@ -17,7 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,12 +30,23 @@ public final class BulkSorter {
     private static final Duration ABORT_CHECK_INTERVAL = Duration.ofSeconds(1);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
+    /** A bulk commit fails once the store has refused its owner's writes for this long. */
+    private static final Duration STORE_REFUSAL_TIMEOUT = Duration.ofSeconds(2);
+
     private final HostContext context;
     private final OwnedShard shard;
     private final GroupLog log;
 
     /** The reservations up to this begin slot have ended, although the durable manifest may still have one. */
     private long endedBeginSlot = -1;
+
+    /** The slot of the last begin record, whose reservation enters the manifest with the next flush. */
+    private long lastBeginSlot;
+
+    /** The begin slot of the last failure, which the durable manifest may still lack. */
+    private long failedBeginSlot;
+
+    private long lastUnrefusedNanos;
 
     /** Whether rows are being filtered, or the result of that is being stored. */
     private boolean isBusy;
@@ -48,67 +59,101 @@ public final class BulkSorter {
         this.context = context;
         this.shard = shard;
         this.log = log;
+        Manifest manifest = shard.getManifest();
+        this.lastBeginSlot = manifest.hasBulk() ? manifest.getBulk().getBeginSlot() : -1;
+        this.failedBeginSlot =
+                manifest.hasBulkFailure() ? manifest.getBulkFailure().getBeginSlot() : -1;
         this.lastAbortCheckNanos = context.loop.getNanoTime();
+        this.lastUnrefusedNanos = lastAbortCheckNanos;
     }
 
-    /** Returns whether the object {@code name} is a delta file or a sorted file that the reservation needs. */
+    /** Returns whether the object {@code name} is a file that the reservation needs. */
     public boolean isInUse(String name) {
         Manifest manifest = shard.getManifest();
         return manifest.hasBulk()
                 && (name.startsWith(BulkManifests.getDeltaPrefix(manifest))
-                        || KeyRanges.getNames(manifest.getBulk().getSortedFilesList())
-                                .contains(name));
+                        || Stream.concat(
+                                        manifest.getBulk().getSortedFilesList().stream(),
+                                        manifest.getBulk().getRepeatedFilesList().stream())
+                                .anyMatch(file -> file.getName().equals(name)));
     }
 
-    /** Call it before the edit that removes or replaces the reservation. */
-    void cancelSort() {
-        if (shard.getManifest().hasBulk()) {
-            endedBeginSlot = shard.getManifest().getBulk().getBeginSlot();
+    /** Call it when the record is received, which is before its flush. */
+    void handleBeginRecord(long slot) {
+        endReservations(slot - 1);
+        lastBeginSlot = slot;
+    }
+
+    /** Call it before the edit that removes or replaces a reservation whose begin slot is at most {@code beginSlot}. */
+    void endReservations(long beginSlot) {
+        endedBeginSlot = Math.max(endedBeginSlot, beginSlot);
+        if (shard.getManifest().getBulk().getBeginSlot() <= endedBeginSlot) {
             shard.getJobs().removeBulkJob();
         }
     }
 
-    private boolean isOpen(BulkReservation reservation) {
-        return shard.isServing() && reservation.getBeginSlot() > endedBeginSlot;
+    private boolean isOpen(long beginSlot) {
+        return shard.isServing() && beginSlot > endedBeginSlot;
+    }
+
+    private boolean maySort(long beginSlot) {
+        return isOpen(beginSlot) && beginSlot != failedBeginSlot;
     }
 
     public void handleTick() {
+        failIfStoreRefuses();
         BulkReservation reservation = shard.getManifest().getBulk();
-        if (!shard.getManifest().hasBulk() || !isOpen(reservation)) {
+        long beginSlot = reservation.getBeginSlot();
+        if (!shard.getManifest().hasBulk() || !isOpen(beginSlot)) {
             return;
         }
         if (!isCheckingAbort && context.hasElapsed(lastAbortCheckNanos, ABORT_CHECK_INTERVAL)) {
             abortIfUnstaged(reservation);
             reportProgress(reservation);
         }
-        if (isBusy
-                || reservation.getIsSorted()
-                || !reservation.getFailureCause().isEmpty()) {
+        if (isBusy || reservation.getIsSorted() || !maySort(beginSlot)) {
             return;
         }
         Optional<JobStatus> job = shard.getJobs().findBulkJob().map(MergeJob::getStatus);
         if (job.isEmpty() && shard.isLoaded()) {
-            startSort(reservation);
+            startSort(beginSlot);
         } else if (job.isPresent() && job.get().getState() == JobStatus.State.QUARANTINED) {
-            storeFailure(job.get().getFailureCause());
+            storeSortFailure(beginSlot, job.get().getFailureCause());
         }
     }
 
-    private void startSort(BulkReservation reservation) {
+    /** The staged files may be what fills the store, and only their coordinator deletes them. */
+    private void failIfStoreRefuses() {
+        boolean needsSpace =
+                maySort(lastBeginSlot) && (isBusy || !BulkManifests.hasReservation(shard.getManifest(), lastBeginSlot));
+        Optional<String> refusal = needsSpace ? context.store.findRefusal() : Optional.empty();
+        if (refusal.isEmpty()) {
+            lastUnrefusedNanos = context.loop.getNanoTime();
+        } else if (context.hasElapsed(lastUnrefusedNanos, STORE_REFUSAL_TIMEOUT)) {
+            storeFailure(lastBeginSlot, "The object store refuses writes: " + refusal.get());
+        }
+    }
+
+    private void startSort(long beginSlot) {
         isBusy = true;
         context.handleResult(
-                new StagedRowFilter(context, shard, () -> isOpen(reservation)).filterFiles(),
+                new StagedRowFilter(context, shard, () -> maySort(beginSlot)).filterFiles(),
                 files -> {
                     isBusy = false;
-                    if (isOpen(reservation) && files.isEmpty()) {
-                        storeResult(manifest -> BulkManifests.recordSortedFiles(manifest, List.of()));
-                    } else if (isOpen(reservation)) {
+                    if (maySort(beginSlot) && files.isEmpty()) {
+                        isBusy = true;
+                        shard.getManifestWriter()
+                                .editManifest(
+                                        manifest -> BulkManifests.recordSortedFiles(manifest, List.of()),
+                                        () -> isBusy = false);
+                    } else if (maySort(beginSlot)) {
                         shard.getJobs().addBulkJob(files);
                     }
                 },
                 error -> {
-                    if (isOpen(reservation) && !MergepoolException.hasCode(error, ErrorCode.UNAVAILABLE)) {
-                        storeFailure(error.toString());
+                    if (maySort(beginSlot) && !MergepoolException.hasCode(error, ErrorCode.UNAVAILABLE)) {
+                        isBusy = false;
+                        storeSortFailure(beginSlot, error.toString());
                     } else {
                         LOGGER.warn(
                                 "Cannot filter the staged rows of {}",
@@ -119,15 +164,23 @@ public final class BulkSorter {
                 });
     }
 
-    private void storeFailure(String cause) {
-        storeResult(manifest -> manifest.toBuilder()
-                .setBulk(manifest.getBulk().toBuilder().setFailureCause(cause))
-                .build());
+    private void storeSortFailure(long beginSlot, String cause) {
+        storeFailure(
+                beginSlot,
+                "The pool cannot sort the rows of %s: %s"
+                        .formatted(StoredManifest.describeShard(shard.getManifest()), cause));
     }
 
-    private void storeResult(UnaryOperator<Manifest> edit) {
-        isBusy = true;
-        shard.getManifestWriter().editManifest(edit, () -> isBusy = false);
+    private void storeFailure(long beginSlot, String cause) {
+        failedBeginSlot = beginSlot;
+        shard.getManifestWriter()
+                .editManifest(
+                        manifest -> manifest.toBuilder()
+                                .setBulkFailure(BulkFailure.newBuilder()
+                                        .setBeginSlot(beginSlot)
+                                        .setCause(cause))
+                                .build(),
+                        () -> {});
     }
 
     /** The leader orders the abort record against a commit record in flight, and the later one has no effect. */
@@ -135,7 +188,7 @@ public final class BulkSorter {
         isCheckingAbort = true;
         CompletableFuture<?> check = context.store
                 .getAttributes(reservation.getRows().getFiles(0).getName())
-                .thenCompose(attributes -> attributes.isPresent() || !isOpen(reservation)
+                .thenCompose(attributes -> attributes.isPresent() || !isOpen(reservation.getBeginSlot())
                         ? CompletableFuture.completedFuture(null)
                         : log.commitRecord(
                                 shard.getStreamIndex(),

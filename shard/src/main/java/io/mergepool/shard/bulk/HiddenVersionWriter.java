@@ -1,108 +1,181 @@
 package io.mergepool.shard.bulk;
 
 import io.mergepool.common.SafetyRule;
+import io.mergepool.format.EncodedFile;
 import io.mergepool.format.TableSchema;
-import io.mergepool.format.batch.BatchCodec;
-import io.mergepool.format.batch.DeltaFile;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatches;
+import io.mergepool.format.parquet.BaseFiles;
+import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.compaction.KeyRanges;
+import io.mergepool.shard.ownership.OwnedShard;
+import io.mergepool.storage.file.BaseFileMemory;
 import io.mergepool.storage.visibility.HiddenVersionFinder;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Copies into new delta files the sorted rows of a reservation that a later blind write would hide wrongly: it has a lower
+ * Copies into new base files the sorted rows of a reservation that a later blind write would hide wrongly: it has a lower
  * version or, if the sorted rows are blind, an equal one. That write was not compared with them, because they might have been aborted.
+ * The rows are already in key order, and as base files they add nothing to the node's backlog of rows.
  */
 final class HiddenVersionWriter {
+    /** The decoded size of a file's rows. */
     private static final long TARGET_FILE_BYTES = 8L << 20;
+
+    /** The rows as they were read, as one batch, in the writer's buffers, as pages and as the file. */
+    private static final int FILE_COPY_COUNT = 5;
+
+    /** The sorted files that are open at one time take at most the heap capacity divided by this, unless that is one file. */
+    private static final int OPEN_FILE_CAPACITY_DIVISOR = 16;
+
+    /** Further shards of a commit wait while the node's log buffers and writers hold the heap capacity divided by this. */
+    private static final int CONCURRENT_CAPACITY_DIVISOR = 8;
 
     private final HostContext context;
     private final Manifest manifest;
+    private final TableSchema schema;
     private final BooleanSupplier isNeeded;
-    private final HiddenVersionFinder finder;
     private final MemoryReservation memory;
+    private final Deque<FileMetadata> unsearchedFiles;
     private final List<FileMetadata> outputs = new ArrayList<>();
+    private @Nullable HiddenVersionFinder finder;
 
     private HiddenVersionWriter(HostContext context, Manifest manifest, BooleanSupplier isNeeded) {
         this.context = context;
         this.manifest = manifest;
+        this.schema = TableSchema.fromMessage(manifest.getSchema());
         this.isNeeded = isNeeded;
-        this.finder = new HiddenVersionFinder(
-                TableSchema.fromMessage(manifest.getSchema()),
-                manifest.getBulk().getRows().getIsBlind() && SafetyRule.BLIND_BULK_ROWS_WIN_EQUAL_VERSIONS.isEnforced(),
-                context.environment.fileCache(),
-                context.environment.pageCache());
         this.memory = context.environment.memory().createReservation(manifest.getTenantName(), MemoryUse.LOG);
+        this.unsearchedFiles = new ArrayDeque<>(manifest.getBulk().getSortedFilesList());
+        memory.setBytes(FILE_COPY_COUNT * TARGET_FILE_BYTES);
+    }
+
+    static boolean hasFreeMemory(HostContext context) {
+        MemoryManager manager = context.environment.memory();
+        return manager.getReservedBytes(MemoryUse.LOG) < manager.getHeapCapacityBytes() / CONCURRENT_CAPACITY_DIVISOR;
     }
 
     /**
-     * Completes with the stored files, whose sequences follow the flushed_sequence. Call it on the event loop.
+     * Completes when the shard's manifest has the files for the rows that are flushed now. Call it on the event loop, while that
+     * manifest {@link BulkManifests#hasUncomparedRows}.
      *
-     * @param manifest has a sorted reservation, and every row that precedes its commit record
-     * @param isNeeded is called on the event loop. Once it is false, the result is incomplete
+     * @param isNeeded is called on the event loop. Once it is false it stays so, and nothing is stored in the manifest
      */
-    static CompletableFuture<List<FileMetadata>> writeFiles(
-            HostContext context, Manifest manifest, BooleanSupplier isNeeded) {
-        return manifest.getSchema().hasVersioning()
-                        && manifest.getBulk().getSortedFilesCount() > 0
-                        && manifest.getFlushedSequence() > BulkManifests.getLastReservedSequence(manifest)
-                        && SafetyRule.BULK_COMMIT_REPEATS_HIDDEN_VERSIONS.isEnforced()
-                ? new HiddenVersionWriter(context, manifest, isNeeded).writeAllFiles()
-                : CompletableFuture.completedFuture(List.of());
+    static CompletableFuture<Void> storeRepeatedFiles(HostContext context, OwnedShard shard, BooleanSupplier isNeeded) {
+        Manifest manifest = shard.getManifest();
+        HiddenVersionWriter writer = new HiddenVersionWriter(context, manifest, isNeeded);
+        CompletableFuture<Void> writes = writer.writeNextFiles().whenComplete((_, _) -> writer.close());
+        shard.getCollector().pinFiles(KeyRanges.getNames(manifest.getFilesList()), writes);
+        shard.getCollector().pinFiles(KeyRanges.getNames(manifest.getBulk().getSortedFilesList()), writes);
+        return writes.thenCompose(_ -> {
+            if (!isNeeded.getAsBoolean()) {
+                return CompletableFuture.completedFuture(null);
+            }
+            CompletableFuture<Void> swap = new CompletableFuture<>();
+            shard.getManifestWriter()
+                    .editManifest(
+                            current -> BulkManifests.recordRepeatedFiles(current, manifest, writer.outputs),
+                            () -> swap.complete(null));
+            return swap;
+        });
     }
 
-    private CompletableFuture<List<FileMetadata>> writeAllFiles() {
-        return context.continueOnLoop(context.computeInBackground(() -> {
-                    searchFiles();
-                    return encodeNextBlocks();
-                }))
-                .thenCompose(this::writeFilesFrom)
-                .whenComplete((_, _) -> {
-                    finder.close();
-                    memory.close();
-                });
+    private CompletableFuture<Void> writeNextFiles() {
+        if (!isNeeded.getAsBoolean()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        String name = BulkManifests.getDeltaPrefix(manifest) + context.createUniqueName() + ".parquet";
+        return context.continueOnLoop(context.computeInBackground(() -> encodeNextFile(name)))
+                .thenCompose(result -> result.map(file -> storeFile(file).thenCompose(_ -> writeNextFiles()))
+                        .orElseGet(() -> CompletableFuture.completedFuture(null)));
     }
 
-    private void searchFiles() {
-        List<FileMetadata> sortedFiles = manifest.getBulk().getSortedFilesList();
-        // Two bitmaps of the sorted rows, and one file with its blocks.
-        memory.setBytes(2 * KeyRanges.sumRows(sortedFiles) / Byte.SIZE + 2 * TARGET_FILE_BYTES);
-        finder.searchFiles(sortedFiles, BulkManifests.getLastReservedSequence(manifest), manifest.getFilesList());
+    private CompletableFuture<Void> storeFile(EncodedFile file) {
+        // The tombstones are copies of a merge's, and the rows may be from any of the shard's key ranges.
+        outputs.add(file.metadata().toBuilder()
+                .setAreTombstonesCleared(true)
+                .setSpansRanges(true)
+                .build());
+        return context.store.putWhileNeeded(file.metadata().getName(), file.getBody(), isNeeded);
     }
 
-    private List<byte[]> encodeNextBlocks() {
-        List<byte[]> blocks = new ArrayList<>();
-        for (long sizeBytes = 0; sizeBytes < TARGET_FILE_BYTES; sizeBytes += blocks.getLast().length) {
-            RowBatch rows = finder.readNextRows();
+    private Optional<EncodedFile> encodeNextFile(String name) {
+        List<RowBatch> batches = new ArrayList<>();
+        for (long sizeBytes = 0;
+                sizeBytes < TARGET_FILE_BYTES;
+                sizeBytes += RowBatches.estimateSizeBytes(batches.getLast())) {
+            RowBatch rows = readNextRows();
             if (rows == null) {
                 break;
             }
-            blocks.add(BatchCodec.encode(rows));
+            batches.add(rows);
         }
-        return blocks;
+        if (batches.isEmpty()) {
+            return Optional.empty();
+        }
+        RowBatch rows = RowBatches.concatenate(batches);
+        long firstSequence = manifest.getFlushedSequence() + KeyRanges.sumRows(outputs) + 1;
+        return Optional.of(BaseFiles.write(
+                name,
+                schema,
+                rows,
+                LongStream.range(firstSequence, firstSequence + rows.rowCount()).toArray()));
     }
 
-    private CompletableFuture<List<FileMetadata>> writeFilesFrom(List<byte[]> blocks) {
-        if (blocks.isEmpty() || !isNeeded.getAsBoolean()) {
-            return CompletableFuture.completedFuture(outputs);
+    private @Nullable RowBatch readNextRows() {
+        RowBatch rows = finder == null ? null : finder.readNextRows();
+        while (rows == null && !unsearchedFiles.isEmpty()) {
+            rows = searchNextFiles().readNextRows();
         }
-        String name = BulkManifests.createDeltaName(context, manifest);
-        long firstSequence = manifest.getFlushedSequence() + KeyRanges.sumRows(outputs) + 1;
-        return context.continueOnLoop(
-                        context.computeInBackground(() -> DeltaFile.writeEncoded(name, blocks, firstSequence)))
-                .thenCompose(file -> {
-                    outputs.add(file.metadata());
-                    return context.store.putWhileNeeded(name, file.getBody(), isNeeded);
-                })
-                .thenCompose(_ -> context.continueOnLoop(context.computeInBackground(this::encodeNextBlocks)))
-                .thenCompose(this::writeFilesFrom);
+        return rows;
+    }
+
+    private HiddenVersionFinder searchNextFiles() {
+        closeFinder();
+        long maxMetadataBytes = context.environment.memory().getHeapCapacityBytes() / OPEN_FILE_CAPACITY_DIVISOR;
+        List<FileMetadata> files = new ArrayList<>();
+        long metadataBytes = 0;
+        while (!unsearchedFiles.isEmpty()) {
+            long fileBytes = BaseFileMemory.estimateFileBytes(List.of(unsearchedFiles.getFirst()));
+            if (!files.isEmpty() && metadataBytes + fileBytes > maxMetadataBytes) {
+                break;
+            }
+            files.add(unsearchedFiles.removeFirst());
+            metadataBytes += fileBytes;
+        }
+        // The finder has a second bitmap of each file.
+        memory.setBytes(metadataBytes + KeyRanges.sumRows(files) / Byte.SIZE + FILE_COPY_COUNT * TARGET_FILE_BYTES);
+        finder = new HiddenVersionFinder(
+                schema,
+                manifest.getBulk().getRows().getIsBlind() && SafetyRule.BLIND_BULK_ROWS_WIN_EQUAL_VERSIONS.isEnforced(),
+                context.environment.fileCache(),
+                context.environment.pageCache());
+        finder.searchFiles(files, BulkManifests.getLastReservedSequence(manifest), manifest.getFilesList());
+        return finder;
+    }
+
+    private void closeFinder() {
+        if (finder != null) {
+            finder.close();
+            finder = null;
+        }
+    }
+
+    private void close() {
+        closeFinder();
+        memory.close();
     }
 }

@@ -89,8 +89,16 @@ public final class MergePlanner {
                 TombstoneRetention.getRetainedSequence(shard.getManifest()));
     }
 
-    public int countExtraRuns() {
-        return createPolicy().countExtraRuns(shard.getManifest().getFilesList());
+    public int countExtraRuns(List<FileMetadata> files) {
+        return createPolicy().countExtraRuns(files);
+    }
+
+    /** Returns the inputs of the jobs that can make progress. */
+    public List<FileMetadata> listActiveInputs() {
+        return jobs.getJobs().stream()
+                .filter(job -> job.state != JobStatus.State.QUARANTINED)
+                .flatMap(job -> job.inputs.stream())
+                .toList();
     }
 
     void handleTick() {

@@ -137,7 +137,7 @@ final class ResultInstaller {
         }
         context.handleResult(
                 context.computeInBackground(() -> shard.getTable().prepareInstall(inputs, outputs)),
-                prepared -> {
+                prepared -> shard.getBulkPreparer().runAfterPrefetch(() -> {
                     if (jobs.hasJob(job)) {
                         job.times.prepareEndNanos = context.loop.getNanoTime();
                         job.commitInstall = () -> {
@@ -152,7 +152,7 @@ final class ResultInstaller {
                     } else {
                         prepared.close();
                     }
-                },
+                }),
                 error -> {
                     if (!jobs.hasJob(job)) {
                         return;

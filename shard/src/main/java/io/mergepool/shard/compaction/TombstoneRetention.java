@@ -36,7 +36,7 @@ public final class TombstoneRetention {
      * started, or a restart would set the clock back by more than {@link #MAX_FLUSH_INTERVAL}.
      */
     public static boolean isFlushDue(Manifest manifest, long nowMillis) {
-        if (!manifest.getSchema().hasVersioning() || isExpirySuspended(manifest)) {
+        if (!manifest.getSchema().hasVersioning() || isExpirySuspended(manifest.hasBulk())) {
             return false;
         }
         if (getCoveredSequence(manifest) < manifest.getFlushedSequence()) {
@@ -53,8 +53,8 @@ public final class TombstoneRetention {
      * Returns whether logged expiries are ignored. A key's version then never falls between the begin record and the commit
      * record of a bulk commit, so a staged row that is late at the first is also late at the second.
      */
-    public static boolean isExpirySuspended(Manifest manifest) {
-        return manifest.hasBulk() && SafetyRule.RESERVATION_SUSPENDS_TOMBSTONE_EXPIRY.isEnforced();
+    public static boolean isExpirySuspended(boolean hasReservation) {
+        return hasReservation && SafetyRule.RESERVATION_SUSPENDS_TOMBSTONE_EXPIRY.isEnforced();
     }
 
     /** Makes the next flush start the retention of the rows from {@code firstSequence} on again. */

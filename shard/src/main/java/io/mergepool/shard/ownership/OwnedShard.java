@@ -11,6 +11,7 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.bulk.BulkApplier;
+import io.mergepool.shard.bulk.BulkPreparer;
 import io.mergepool.shard.bulk.BulkSorter;
 import io.mergepool.shard.compaction.KeyRanges;
 import io.mergepool.shard.compaction.ShardJobs;
@@ -31,6 +32,7 @@ import io.mergepool.storage.StateRetention;
 import io.mergepool.storage.memtable.Memtable;
 import io.mergepool.storage.memtable.MemtableSize;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -62,6 +64,7 @@ public final class OwnedShard {
     private final LogApplier applier;
     private final BulkApplier bulkApplier;
     private final BulkSorter bulkSorter;
+    private final BulkPreparer bulkPreparer;
     private final ShardLog log;
     private final ShardFlusher flusher;
     private final ShardJobs jobs;
@@ -98,6 +101,7 @@ public final class OwnedShard {
         this.applier = new LogApplier(context, this);
         this.bulkApplier = new BulkApplier(context, this, applier);
         this.bulkSorter = new BulkSorter(context, this, shardSet.log);
+        this.bulkPreparer = new BulkPreparer(context, this);
         this.log = shardSet.log.createShardLog(claimed.manifest(), bulkApplier, this::handleDamage);
         this.ledgerCheckpoints = new LedgerCheckpointSchedule(context, this);
         this.flusher = new ShardFlusher(context, this, shardSet.flushPolicy);
@@ -162,6 +166,10 @@ public final class OwnedShard {
         return bulkSorter;
     }
 
+    public BulkPreparer getBulkPreparer() {
+        return bulkPreparer;
+    }
+
     public ShardLog getLog() {
         return log;
     }
@@ -206,6 +214,11 @@ public final class OwnedShard {
 
     public int getHostShardCount() {
         return shardSet.getShardCount();
+    }
+
+    /** Returns the shards of this shard's tenant on this node. */
+    public List<OwnedShard> listTenantShards() {
+        return shardSet.listTenantShards(tenantName);
     }
 
     public ShardBacklog getBacklog() {
@@ -292,6 +305,7 @@ public final class OwnedShard {
         retention.handleTick();
         jobs.handleTick();
         bulkSorter.handleTick();
+        bulkPreparer.handleTick();
         keySearches.handleTick();
         ledgerCheckpoints.handleTick();
         checkpointer.handleTick();
@@ -323,7 +337,9 @@ public final class OwnedShard {
     void handleManifestChange() {
         applier.handleManifestChange();
         backlog.setSchema(getSchema());
-        backlog.setFiles(getManifest().getFilesList(), jobs.getPlanner().countExtraRuns());
+        backlog.setFiles(
+                getManifest().getFilesList(),
+                jobs.getPlanner().countExtraRuns(getManifest().getFilesList()));
         jobs.getPlanner().planDueMerges();
     }
 
@@ -383,14 +399,18 @@ public final class OwnedShard {
         MergepoolException error = context.createNotOwnerError(id);
         log.detachShard(error);
         bulkApplier.stopApplying(error);
+        bulkPreparer.handleRelease();
         applier.discardUncheckedDeliveries(error);
     }
 
-    /** Releases the shard at once, and then claims it again. */
-    public void reopenShard() {
-        var _ = releaseShard();
-        // After a failure, placement opens it.
-        var _ = shardSet.acquireShard(id, streamIndex);
+    /** See {@link TableOpener#prefetchTable(Manifest, CompletableFuture)}. */
+    public CompletableFuture<Void> prefetchTable(Manifest manifest, CompletableFuture<Void> end) {
+        return shardSet.tableOpener.prefetchTable(manifest, end);
+    }
+
+    /** See {@link ShardSet#reopenShard}. */
+    public CompletableFuture<Void> reopenShard(boolean isAdmitted) {
+        return shardSet.reopenShard(this, isAdmitted);
     }
 
     /** The graceful move. Direct appends continue, and reach the next owner. */
@@ -433,7 +453,6 @@ public final class OwnedShard {
                     LOGGER.info("Released {}", StoredManifest.describeShard(getManifest()));
                     shardSet.collectors.releaseCollector(this);
                     shardSet.removeShard(id);
-                    backlog.close();
                     retention.releaseMemory();
                     release.complete(null);
                 }));

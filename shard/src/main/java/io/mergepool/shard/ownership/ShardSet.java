@@ -1,5 +1,7 @@
 package io.mergepool.shard.ownership;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -58,13 +60,12 @@ public final class ShardSet {
     final ShardCollectors collectors;
     final SnapshotTracker snapshotTracker;
     final UnreadableShards unreadableShards;
+    final TableOpener tableOpener;
     public final JobDirectory jobDirectory;
     public final GroupCollector groupCollector;
 
     private final HostContext context;
     private final ShardClaims claims;
-
-    private final TableOpener tableOpener;
 
     /** For other threads; {@code orderedShards} has the same shards in a deterministic order. */
     private final Map<ShardId, OwnedShard> shardsById = new ConcurrentHashMap<>();
@@ -72,6 +73,9 @@ public final class ShardSet {
     private final List<OwnedShard> orderedShards = new ArrayList<>();
     /** The last acquisition, release or drop of each shard that has one in progress. The next one waits for it. */
     private final Map<ShardId, CompletableFuture<Void>> transitions = new LinkedHashMap<>();
+
+    /** Those that stay counted from the release of their shard to its next claim. */
+    private final Map<ShardId, ShardBacklog> reopeningBacklogs = new LinkedHashMap<>();
 
     private final List<DrainingShard> drainingShards = new ArrayList<>();
     private CompletableFuture<Void> deletion = CompletableFuture.completedFuture(null);
@@ -136,6 +140,12 @@ public final class ShardSet {
         return orderedShards.size();
     }
 
+    List<OwnedShard> listTenantShards(String tenantName) {
+        return orderedShards.stream()
+                .filter(shard -> shard.getTenantName().equals(tenantName))
+                .toList();
+    }
+
     public List<ShardLog> listServingLogs() {
         return orderedShards.stream()
                 .filter(OwnedShard::isServing)
@@ -179,6 +189,25 @@ public final class ShardSet {
         });
     }
 
+    /**
+     * Releases {@code shard} at once, and then claims it again. The result does not fail: placement opens the shard after an error.
+     *
+     * @param isAdmitted whether the shard keeps its part of the node's limits meanwhile, and so is loaded again in any case
+     */
+    CompletableFuture<Void> reopenShard(OwnedShard shard, boolean isAdmitted) {
+        if (isAdmitted && SafetyRule.ADMITTED_FILES_STAY_COUNTED_DURING_REOPENING.isEnforced()) {
+            reopeningBacklogs.put(shard.getId(), shard.getBacklog());
+        }
+        var _ = shard.releaseShard();
+        return context.continueOnLoop(
+                        acquireShard(shard.getId(), shard.getStreamIndex()).exceptionally(_ -> null))
+                .thenRun(() -> {
+                    if (reopeningBacklogs.remove(shard.getId(), shard.getBacklog())) {
+                        shard.getBacklog().close();
+                    }
+                });
+    }
+
     private CompletableFuture<Void> claimAndOpenShard(ShardId id, int homeStreamIndex) {
         if (isStopping) {
             throw new MergepoolException(
@@ -202,7 +231,9 @@ public final class ShardSet {
     private CompletableFuture<Void> openShard(StoredManifest claimed, int homeStreamIndex) {
         Manifest manifest = claimed.manifest();
         CompletableFuture<Void> result = new CompletableFuture<>();
-        ShardBacklog shardBacklog = new ShardBacklog(context, backlog, manifest);
+        Optional<ShardBacklog> previous = Optional.ofNullable(reopeningBacklogs.remove(manifest.getShard()));
+        previous.ifPresent(ShardBacklog::close);
+        ShardBacklog shardBacklog = new ShardBacklog(context, backlog, manifest, previous.isPresent());
         CompletableFuture<ShardTable> opening =
                 shardBacklog.isLoaded() ? tableOpener.openTable(manifest) : tableOpener.openEmptyTable(manifest);
         var _ = opening.whenComplete((table, error) -> context.loop.execute(() -> {
@@ -275,7 +306,11 @@ public final class ShardSet {
     }
 
     void removeShard(ShardId id) {
-        orderedShards.remove(shardsById.remove(id));
+        OwnedShard shard = requireNonNull(shardsById.remove(id));
+        orderedShards.remove(shard);
+        if (!reopeningBacklogs.containsKey(id)) {
+            shard.getBacklog().close();
+        }
     }
 
     /** Tells the next owner, through this node's lease, if queries still read a closed {@code table}. */
@@ -353,6 +388,7 @@ public final class ShardSet {
 
     public void abandonShards(MergepoolException error) {
         orderedShards.forEach(shard -> shard.abandonShard(error));
+        reopeningBacklogs.values().forEach(ShardBacklog::close);
         tableOpener.discardPrefetches();
         jobDirectory.getSyntheticJobs().removeAllJobs();
     }

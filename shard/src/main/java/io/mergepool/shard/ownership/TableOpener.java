@@ -67,16 +67,35 @@ final class TableOpener {
         return context.continueOnLoop(prefetch).thenAccept(_ -> {});
     }
 
+    /**
+     * Like {@link #prefetchTable(ShardId)}, for the {@code manifest} that this node expects to claim next.
+     *
+     * @param end completes on the event loop. The table is then discarded, unless a claim has taken it
+     */
+    CompletableFuture<Void> prefetchTable(Manifest manifest, CompletableFuture<Void> end) {
+        CompletableFuture<Optional<Prefetch>> prefetch =
+                readIfMemoryIsFree(manifest).exceptionally(error -> logFailure(manifest.getShard(), error));
+        Optional.ofNullable(prefetches.put(manifest.getShard(), prefetch)).ifPresent(TableOpener::discardPrefetch);
+        var _ = end.thenRun(() -> {
+            if (prefetches.remove(manifest.getShard(), prefetch)) {
+                discardPrefetch(prefetch);
+            }
+        });
+        return context.continueOnLoop(prefetch).thenAccept(_ -> {});
+    }
+
+    /** The owner may have deleted a file meanwhile. */
+    private static Optional<Prefetch> logFailure(ShardId id, Throwable error) {
+        LOGGER.debug("Cannot prefetch {}", BucketLayout.formatShard(id), error);
+        return Optional.empty();
+    }
+
     private CompletableFuture<Optional<Prefetch>> startPrefetch(ShardId id) {
         CompletableFuture<Optional<Prefetch>> prefetch = StoredManifest.readManifest(context.store, id)
                 .thenCompose(stored -> stored.filter(manifest -> !manifest.getIsDropped())
                         .map(this::readIfMemoryIsFree)
                         .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())))
-                .exceptionally(error -> {
-                    // The owner may have deleted a file meanwhile.
-                    LOGGER.debug("Cannot prefetch {}", BucketLayout.formatShard(id), error);
-                    return Optional.empty();
-                });
+                .exceptionally(error -> logFailure(id, error));
         prefetches.put(id, prefetch);
         context.handleResult(prefetch, _ -> scheduleExpiry(id, new WeakReference<>(prefetch)));
         return prefetch;

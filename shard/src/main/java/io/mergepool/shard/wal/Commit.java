@@ -1,7 +1,10 @@
 package io.mergepool.shard.wal;
 
+import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ProducerState;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /**
  * One shard's batches of one delivery from the log, once they are applied.
@@ -9,6 +12,7 @@ import java.util.List;
  * @param encodedBatches leaves out the batches that changed nothing
  * @param expiredSequence the highest {@code expired_sequence} in the log so far
  * @param tombstoneHoldSequence the value of the manifest's {@code tombstone_hold_sequence} after these batches
+ * @param bulkEdit stores the begin or abort record of a bulk commit, which is the delivery's only entry
  */
 public record Commit(
         LogPosition position,
@@ -19,4 +23,5 @@ public record Commit(
         List<ProducerState> producers,
         long expiredSequence,
         long tombstoneHoldSequence,
-        TableEdits edits) {}
+        TableEdits edits,
+        Optional<UnaryOperator<Manifest>> bulkEdit) {}

@@ -19,6 +19,7 @@ import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.ReadSet;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.bulk.BulkCommit;
 import io.mergepool.shard.ledger.DeduplicationIndex;
 import java.time.Duration;
 import java.util.Comparator;
@@ -75,7 +76,7 @@ final class CommitAdmission {
         this.waitingCommits =
                 new WaitingCommits(term.host.configuration.backlogBound().maxBytes() / 4);
         this.demands = demands;
-        this.bulkCommits = new OpenBulkCommits(shards);
+        this.bulkCommits = new OpenBulkCommits(term, shards);
         long conflictBytes = Math.clamp(
                 term.host.configuration.backlogBound().maxBytes() / 16, MIN_CONFLICT_BYTES, MAX_CONFLICT_BYTES);
         this.conflicts = new ConflictDetector(pipeline.getOpenSlot(), term.loop.getNanoTime(), conflictBytes);
@@ -85,7 +86,9 @@ final class CommitAdmission {
     }
 
     void handleCommit(LogRequest request, CompletableFuture<LogResponse> result) {
-        tryCommit(new PendingCommit(request, index, result, ++lastDemandId, term.loop.getNanoTime()));
+        PendingCommit commit = new PendingCommit(request, index, result, ++lastDemandId, term.loop.getNanoTime());
+        bulkCommits.removeAbandonedBegins(commit);
+        tryCommit(commit);
     }
 
     /** Logs {@code commit}, refuses it or leaves it waiting. Every check is made in the task that logs it. */
@@ -134,9 +137,7 @@ final class CommitAdmission {
             }
             boolean isClosed =
                     shard != null && !shard.isOpen && SafetyRule.CLOSED_SHARD_GETS_NO_BLIND_WRITE.isEnforced();
-            if (shard == null
-                    || isClosed
-                    || !(batch.rows.hasBulk() || batch.hasGrant() || claim.tryAddBatch(shard, batch.rows))) {
+            if (shard == null || isClosed || !tryAdmitBatch(batch, shard, claim)) {
                 commit.blockedBatches.add(batch);
             }
         }
@@ -155,8 +156,23 @@ final class CommitAdmission {
             logCommit(commit, claim);
         } else if (tryWait(commit)) {
             demands.addDemands(commit);
+            if (commit.batches.stream().anyMatch(PendingCommit.Batch::isBulkCommit)) {
+                bulkCommits.setPreparing(
+                        commit,
+                        findShardWithoutOwner(commit).isEmpty()
+                                && commit.batches.stream()
+                                        .allMatch(batch -> batch.shard != null && batch.shard.isOpen));
+            }
             retryWhenPipelineHasRoom();
         }
+    }
+
+    /** A begin or abort record needs nothing of the owner, which applies it in memory. */
+    private boolean tryAdmitBatch(PendingCommit.Batch batch, StreamShard shard, CreditPolicy.Claim claim) {
+        if (batch.rows.hasBulk()) {
+            return !batch.isBulkCommit() || batch.hasGrant() || SafetyRule.BULK_COMMIT_NEEDS_GRANTS.isRemoved();
+        }
+        return !bulkCommits.delaysWrites(batch.shardId) && (batch.hasGrant() || claim.tryAddBatch(shard, batch.rows));
     }
 
     /** Returns false if {@code commit} waits for the index, or is answered by it. */
@@ -411,7 +427,10 @@ final class CommitAdmission {
     }
 
     private void refuseCommit(PendingCommit commit, MergepoolException error) {
-        refuseCommit(commit, CommitMessages.createRefusal(error));
+        // The coordinator limits a preparation by the deadline of its request, and the sender would by the log's
+        // timeout.
+        boolean isUnprepared = error.getCode() == ErrorCode.NOT_OWNER && bulkCommits.isPreparing(commit);
+        refuseCommit(commit, CommitMessages.createRefusal(isUnprepared ? BulkCommit.createUnpreparedError() : error));
     }
 
     private void refuseCommit(PendingCommit commit, CommitRefusal refusal) {
@@ -452,6 +471,7 @@ final class CommitAdmission {
         for (DemandAnswer answer : fetch.getAnswersList()) {
             PendingCommit commit = waitingCommits.findCommit(answer.getDemandId());
             if (commit != null && answer.hasRefusal()) {
+                bulkCommits.setPreparing(commit, false);
                 refuseCommit(commit, answer.getRefusal());
             } else if (commit != null) {
                 commit.addGrants(answer.getGrantsList());

@@ -99,7 +99,8 @@ public final class CommitMessages {
     /** Returns whether the sender goes on with the same statement. */
     static boolean isRepeatedAfter(CommitRefusal refusal) {
         return refusal.getErrorCode().equals(ErrorCode.NOT_OWNER.name())
-                || refusal.getErrorReason().equals(ErrorReason.CONFLICT.name());
+                || refusal.getErrorReason().equals(ErrorReason.CONFLICT.name())
+                || refusal.getErrorReason().equals(ErrorReason.BULK_COMMIT_NOT_READY.name());
     }
 
     public static MergepoolException createError(CommitRefusal refusal) {

@@ -3,6 +3,7 @@ package io.mergepool.shard.wal;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.DemandAnswer;
 import io.mergepool.protocol.HeadroomDemand;
 import io.mergepool.protocol.LogFetch;
@@ -10,6 +11,7 @@ import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.LogVolume;
 import io.mergepool.protocol.ShardDemand;
 import io.mergepool.protocol.ShardId;
+import io.mergepool.shard.bulk.BulkPreparer;
 import io.mergepool.shard.write.ShardHeadroom;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -38,6 +40,14 @@ final class DemandResponder {
             this.headroom = headroom;
             this.demand = demand;
         }
+
+        void release() {
+            if (demand.hasBulk()) {
+                headroom.getBulkPreparer().removeDemand();
+            } else {
+                headroom.releaseRows(demand.getVolume());
+            }
+        }
     }
 
     private final Function<ShardId, @Nullable ShardLog> findShard;
@@ -54,7 +64,7 @@ final class DemandResponder {
     void removeShard(ShardLog shard) {
         reservationsByDemandId.values().removeIf(reservation -> {
             if (reservation.shard.equals(shard)) {
-                reservation.headroom.releaseRows(reservation.demand.getVolume());
+                reservation.release();
             }
             return reservation.shard.equals(shard);
         });
@@ -100,7 +110,7 @@ final class DemandResponder {
             if (shard.getNextSlot() < reservation.endSlot) {
                 return false;
             }
-            reservation.headroom.releaseRows(reservation.demand.getVolume());
+            reservation.release();
             return true;
         });
     }
@@ -114,6 +124,7 @@ final class DemandResponder {
                 new HashSet<>(Lists.transform(reservations, reservation -> reservation.demand));
         DemandAnswer.Builder answer = DemandAnswer.newBuilder().setDemandId(demand.getDemandId());
         List<Reservation> requested = new ArrayList<>();
+        List<BulkPreparer> preparers = new ArrayList<>();
         boolean hasAllRows = true;
         for (ShardDemand shardDemand : demand.getShardsList()) {
             ShardLog shard = findShard.apply(shardDemand.getShard());
@@ -122,7 +133,14 @@ final class DemandResponder {
                 if (headroom == null || !headroom.canAnswerDemand()) {
                     return;
                 }
-                if (shard.getNextSlot() < committedEndSlot) {
+                if (shardDemand.hasBulk()) {
+                    preparers.add(headroom.getBulkPreparer());
+                    hasAllRows &= shard.getNextSlot() >= shardDemand.getBulk().getEndSlot();
+                    if (shard.getNextSlot()
+                            < Math.min(committedEndSlot, shardDemand.getBulk().getEndSlot())) {
+                        fetchRequester.accept(shard);
+                    }
+                } else if (shard.getNextSlot() < committedEndSlot) {
                     // The shard's backlog lacks the rows that it has yet to receive.
                     hasAllRows = false;
                     fetchRequester.accept(shard);
@@ -136,6 +154,13 @@ final class DemandResponder {
         if (answer.getGrantsCount() == 0 || !hasAllRows) {
             return;
         }
+        if (!preparers.isEmpty()) {
+            requested.forEach(
+                    reservation -> reservation.headroom.getBulkPreparer().addDemand());
+            reservations.addAll(requested);
+            answerBulkDemand(preparers, answer);
+            return;
+        }
         Map<ShardHeadroom, LogVolume> volumes = new LinkedHashMap<>();
         requested.forEach(reservation -> volumes.put(reservation.headroom, reservation.demand.getVolume()));
         ShardHeadroom.reserveRows(volumes)
@@ -143,5 +168,18 @@ final class DemandResponder {
                         error -> answer.clearGrants().setRefusal(CommitMessages.createRefusal(error)),
                         () -> reservations.addAll(requested));
         unsentAnswers.add(answer.build());
+    }
+
+    private void answerBulkDemand(List<BulkPreparer> preparers, DemandAnswer.Builder answer) {
+        try {
+            if (BulkPreparer.prepareCommit(
+                    preparers, answer.getGrants(0).getBulk().getBeginSlot())) {
+                unsentAnswers.add(answer.build());
+            }
+        } catch (MergepoolException error) {
+            unsentAnswers.add(answer.clearGrants()
+                    .setRefusal(CommitMessages.createRefusal(error))
+                    .build());
+        }
     }
 }

@@ -6,24 +6,46 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.BulkStep;
 import io.mergepool.protocol.CommitOutcome;
+import io.mergepool.protocol.SenderLease;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.bulk.BulkCommit;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * The begin records of one term that may still be committed, at most one for each shard. A begin record of an earlier term is
  * never committed, so this state is not stored. Leader loop only.
  */
 final class OpenBulkCommits {
-    private record Begin(String bulkId, long statementId, long slot) {}
+    private static final class Begin {
+        final String bulkId;
+        final long statementId;
+        final long slot;
+        final SenderLease sender;
 
+        /** The last time at which the commit record waited for grants that its owners can give. */
+        OptionalLong preparationNanos = OptionalLong.empty();
+
+        Begin(BulkStep step, long slot, SenderLease sender) {
+            this.bulkId = step.getBegin().getBulkId();
+            this.statementId = step.getStatementId();
+            this.slot = slot;
+            this.sender = sender;
+        }
+    }
+
+    /** In leader timeouts. It covers the time in which a sender repeats a commit record that has timed out here. */
+    private static final double PREPARATION_TIMEOUT = 1;
+
+    private final LeaderTerm term;
     private final Map<ShardId, StreamShard> shards;
     private final Map<ShardId, Begin> beginsByShard = new HashMap<>();
 
-    OpenBulkCommits(Map<ShardId, StreamShard> shards) {
+    OpenBulkCommits(LeaderTerm term, Map<ShardId, StreamShard> shards) {
+        this.term = term;
         this.shards = shards;
     }
 
@@ -52,6 +74,55 @@ final class OpenBulkCommits {
         return Optional.ofNullable(beginsByShard.get(batch.shardId));
     }
 
+    /**
+     * Ends the begin record that {@code commit} aborts, also if a full store or a dropped shard keeps that out of the log, and those
+     * in its way that no node would commit.
+     */
+    void removeAbandonedBegins(PendingCommit commit) {
+        for (PendingCommit.Batch batch : commit.batches) {
+            BulkStep step = batch.rows.getBulk();
+            if (step.hasAbortedBeginSlot()) {
+                removeBegin(step.getAbortedBeginSlot());
+                return;
+            }
+            if (!step.hasBegin()) {
+                return;
+            }
+            findBegin(batch)
+                    .filter(begin -> term.senderFence.isRevoked(begin.sender))
+                    .ifPresent(begin -> removeBegin(begin.slot));
+        }
+    }
+
+    /** Records whether the owners are preparing {@code commit}. Does nothing unless that is the commit record of an open begin record. */
+    void setPreparing(PendingCommit commit, boolean isPreparing) {
+        findCommittedBegin(commit)
+                .ifPresent(begin -> begin.preparationNanos =
+                        isPreparing ? OptionalLong.of(term.loop.getNanoTime()) : OptionalLong.empty());
+    }
+
+    boolean isPreparing(PendingCommit commit) {
+        return findCommittedBegin(commit).filter(this::isPreparing).isPresent();
+    }
+
+    /** Returns whether rows for {@code shard} must wait, because they would end the grants of a commit record. */
+    boolean delaysWrites(ShardId shard) {
+        Begin begin = beginsByShard.isEmpty() ? null : beginsByShard.get(shard);
+        return begin != null && isPreparing(begin) && SafetyRule.WAITING_BULK_COMMIT_DELAYS_WRITES.isEnforced();
+    }
+
+    private boolean isPreparing(Begin begin) {
+        return begin.preparationNanos.isPresent()
+                && !term.hasElapsed(begin.preparationNanos.getAsLong(), PREPARATION_TIMEOUT);
+    }
+
+    private Optional<Begin> findCommittedBegin(PendingCommit commit) {
+        return findStep(commit)
+                .filter(BulkStep::hasCommittedBeginSlot)
+                .flatMap(step -> findBegin(commit.batches.getFirst())
+                        .filter(begin -> begin.slot == step.getCommittedBeginSlot()));
+    }
+
     Optional<MergepoolException> findRefusal(PendingCommit commit) {
         for (PendingCommit.Batch batch : commit.batches) {
             BulkStep step = batch.rows.getBulk();
@@ -78,8 +149,8 @@ final class OpenBulkCommits {
         if (step.hasBegin()) {
             // A dropped shard has no owner that would abort its begin record.
             beginsByShard.keySet().retainAll(shards.keySet());
-            commit.batches.forEach(batch -> beginsByShard.put(
-                    batch.shardId, new Begin(step.getBegin().getBulkId(), step.getStatementId(), slot)));
+            Begin begin = new Begin(step, slot, commit.request.getSenderLease());
+            commit.batches.forEach(batch -> beginsByShard.put(batch.shardId, begin));
         } else {
             removeBegin(step.hasCommittedBeginSlot() ? step.getCommittedBeginSlot() : step.getAbortedBeginSlot());
         }
@@ -100,6 +171,6 @@ final class OpenBulkCommits {
     Optional<Long> findStatementId(PendingCommit commit, long beginSlot) {
         return findBegin(commit.batches.getFirst())
                 .filter(begin -> begin.slot == beginSlot)
-                .map(Begin::statementId);
+                .map(begin -> begin.statementId);
     }
 }

@@ -1,6 +1,7 @@
 package io.mergepool.shard.wal;
 
 import com.google.common.collect.Maps;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.CatalogChange;
 import io.mergepool.protocol.CommitRecord;
 import io.mergepool.protocol.CommitRequest;
@@ -38,13 +39,38 @@ final class PendingCommit {
         /** The attachment whose owner has reserved the rows, or 0. */
         long grantedAttachment;
 
+        /** The end_slot of the last granted BulkDemand. */
+        long grantedEndSlot;
+
         private Batch(ShardId shardId, ShardBatch rows) {
             this.shardId = shardId;
             this.rows = rows;
         }
 
         boolean hasGrant() {
-            return shard != null && grantedAttachment == shard.attachment;
+            return shard != null
+                    && grantedAttachment == shard.attachment
+                    && (!isBulkCommit()
+                            || grantedEndSlot == shard.endSlot
+                            || SafetyRule.BULK_GRANT_COVERS_LAST_ENTRY.isRemoved());
+        }
+
+        /** Returns whether this is a part of the commit record of a bulk commit. */
+        boolean isBulkCommit() {
+            return rows.getBulk().hasCommittedBeginSlot();
+        }
+
+        private ShardDemand createDemand(StreamShard state) {
+            ShardDemand.Builder demand =
+                    ShardDemand.newBuilder().setShard(shardId).setAttachment(state.attachment);
+            if (isBulkCommit()) {
+                demand.getBulkBuilder()
+                        .setBeginSlot(rows.getBulk().getCommittedBeginSlot())
+                        .setEndSlot(state.endSlot);
+            } else {
+                demand.getVolumeBuilder().setRowCount(rows.getRowCount()).setExpandedBytes(rows.getExpandedBytes());
+            }
+            return demand.build();
         }
     }
 
@@ -137,12 +163,7 @@ final class PendingCommit {
         HeadroomDemand.Builder demand = HeadroomDemand.newBuilder().setDemandId(demandId);
         for (Batch batch : batches) {
             if (batch.shard != null && batch.shard.ownerId.equals(ownerId) && !batch.hasGrant()) {
-                demand.addShardsBuilder()
-                        .setShard(batch.shardId)
-                        .setAttachment(batch.shard.attachment)
-                        .getVolumeBuilder()
-                        .setRowCount(batch.rows.getRowCount())
-                        .setExpandedBytes(batch.rows.getExpandedBytes());
+                demand.addShards(batch.createDemand(batch.shard));
             }
         }
         return demand.build();
@@ -154,6 +175,8 @@ final class PendingCommit {
             ShardDemand grant = grantsByShard.get(batch.shardId);
             if (grant != null) {
                 batch.grantedAttachment = Math.max(batch.grantedAttachment, grant.getAttachment());
+                batch.grantedEndSlot =
+                        Math.max(batch.grantedEndSlot, grant.getBulk().getEndSlot());
             }
         }
     }

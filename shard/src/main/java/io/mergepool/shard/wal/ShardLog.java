@@ -188,6 +188,11 @@ public final class ShardLog {
         }
     }
 
+    /** Makes the leader repeat its demands of this shard at once. */
+    public void requestFetch() {
+        follower.requestFetch(this);
+    }
+
     public void appendBatch(LogEntry.Builder entry) {
         addEntry(new PendingEntry(entry, new CompletableFuture<>()));
     }

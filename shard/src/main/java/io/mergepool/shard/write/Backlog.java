@@ -4,6 +4,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.ShardId;
+import io.mergepool.shard.bulk.BulkCommit;
 import io.mergepool.shard.write.BacklogSize.Unit;
 import io.mergepool.shard.write.SuccessorBacklogs.Exposure;
 import io.mergepool.shard.write.SuccessorBacklogs.ShardUsage;
@@ -25,7 +26,7 @@ import java.util.random.RandomGenerator;
 public final class Backlog {
     private static final int SHARE_TO_FREE_RATIO = 16;
 
-    /** Takeovers load delta files up to this multiple of the byte bound, and keys up to that of the metadata limit. */
+    /** Takeovers load delta files up to this multiple of the byte bound, and file metadata up to that of its limit. */
     private static final double LOAD_LIMIT_FACTOR = 1.2;
 
     /** Below this fraction of the limit, a write may exceed its tenant's share: waiting would free no more. */
@@ -260,7 +261,7 @@ public final class Backlog {
         loadedKeyBytes += change;
     }
 
-    /** Returns whether the node has memory for {@code bytes} of the keys in a claimed shard's file metadata. */
+    /** Returns whether the node has memory for {@code bytes} of a claimed shard's file metadata. */
     boolean canLoadKeyBytes(TenantUsage tenant, long bytes) {
         return tenant.loadedKeyBytes + bytes <= MIN_METADATA_SHARE_FRACTION * bound.metadataBytes()
                 || bytes
@@ -280,30 +281,47 @@ public final class Backlog {
             }
         }
         tenant.refusedSize = exceededUnit.isPresent() ? writeSize : BacklogSize.ZERO;
-        return exceededUnit.map(unit -> {
-            if (unit == Unit.METADATA) {
-                return createRefusal(
-                        tenant,
-                        "file_metadata",
-                        ("The metadata of the tenant's files is at its limit on this storage node: %d bytes, with %d of the node's %d in use."
-                                        + " Remove data with TRUNCATE, DROP PARTITION or DROP TABLE, or add nodes or heap")
-                                .formatted(
-                                        tenant.getSize().metadataBytes(),
-                                        total.metadataBytes(),
-                                        limit.metadataBytes()));
-            }
-            String name = unit.name().toLowerCase(Locale.ROOT);
+        return exceededUnit.map(unit -> createRefusal(tenant, unit, describeExposure(exposures, unit)));
+    }
+
+    /**
+     * Throws RETRY_LATER unless the tenant may add base files of {@code size}, with the reason BULK_COMMIT_NOT_READY if merges can
+     * end the refusal. Their metadata never exceeds the share, because no merge need free it again.
+     */
+    void checkNewFiles(TenantUsage tenant, BacklogSize size, LongSupplier getReclaimableBytes) {
+        double missingBytes = size.metadataBytes() - computeHeadroom(tenant.getSize(), Unit.METADATA);
+        if (size.metadataBytes() > 0 && missingBytes > 0) {
+            MergepoolException refusal = createRefusal(
+                    tenant, Unit.METADATA, ", and the write needs %d more".formatted(size.metadataBytes()));
+            throw missingBytes <= getReclaimableBytes.getAsLong() ? BulkCommit.createNotReadyError(refusal) : refusal;
+        }
+        if (size.fileCount() > 0
+                && isRefused(
+                        size.fileCount(), computeHeadroom(tenant.getSize(), Unit.FILES), isBacklogLow(Unit.FILES))) {
+            throw BulkCommit.createNotReadyError(createRefusal(tenant, Unit.FILES, ""));
+        }
+    }
+
+    private MergepoolException createRefusal(TenantUsage tenant, Unit unit, String detail) {
+        long tenantAmount = tenant.getSize().getAmount(unit);
+        if (unit == Unit.METADATA) {
             return createRefusal(
                     tenant,
-                    "backlog_" + name,
-                    "The tenant's un-compacted backlog is at its bound on this storage node: %d %s, with %d of the node's %d in use%s"
-                            .formatted(
-                                    tenant.getSize().getAmount(unit),
-                                    name,
-                                    total.getAmount(unit),
-                                    limit.getAmount(unit),
-                                    describeExposure(exposures, unit)));
-        });
+                    "file_metadata",
+                    ("The metadata of the tenant's files is at its limit on this storage node: %d bytes, with %d of the node's %d in use%s."
+                                    + " Remove data with TRUNCATE, DROP PARTITION or DROP TABLE, or add nodes or heap")
+                            .formatted(tenantAmount, total.metadataBytes(), limit.metadataBytes(), detail));
+        }
+        String name = unit.name().toLowerCase(Locale.ROOT);
+        return createRefusal(
+                tenant,
+                "backlog_" + name,
+                "The tenant's un-compacted backlog is at its bound on this storage node: %d %s, with %d of the node's %d in use%s"
+                        .formatted(tenantAmount, name, total.getAmount(unit), limit.getAmount(unit), detail));
+    }
+
+    private boolean isBacklogLow(Unit unit) {
+        return sharedTotal.getAmount(unit) < OVERSIZED_WRITE_FRACTION * baseLimit.getAmount(unit);
     }
 
     private String describeExposure(List<Exposure> exposures, Unit unit) {
@@ -319,7 +337,7 @@ public final class Backlog {
     private Optional<Unit> findExceededUnit(BacklogSize size, List<Exposure> exposures, BacklogSize writeSize) {
         for (Unit unit : UNITS) {
             double oversizedAmount = OVERSIZED_WRITE_FRACTION * baseLimit.getAmount(unit);
-            boolean isBacklogLow = sharedTotal.getAmount(unit) < oversizedAmount;
+            boolean isBacklogLow = isBacklogLow(unit);
             long amount = writeSize.getAmount(unit);
             if (isRefused(amount, computeHeadroom(size, unit), isBacklogLow)
                     || (NEGOTIATED_UNITS.contains(unit)

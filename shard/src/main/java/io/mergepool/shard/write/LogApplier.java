@@ -41,6 +41,7 @@ public final class LogApplier implements ShardLog.Subscriber {
         Commit commit;
 
         int tableEditCount;
+        boolean hasBulkEntry;
         /** Commits the installs that precede the delivery's table edits in the manifest. */
         Runnable commitInstalls = () -> {};
 
@@ -85,11 +86,6 @@ public final class LogApplier implements ShardLog.Subscriber {
 
     public void handleManifestChange() {
         publisher.handleManifestChange();
-    }
-
-    /** Leaves {@code count} sequences unused. Every batch received so far must be published. */
-    public void skipSequences(long count) {
-        shard.executeSerially(() -> publisher.skipSequences(count));
     }
 
     /** Returns the schema after the last applied entry. Thread-safe. */
@@ -190,6 +186,11 @@ public final class LogApplier implements ShardLog.Subscriber {
         addDelivery(delivery);
         delivery.tableEditCount =
                 (int) batches.stream().filter(ShardLog::isTableEdit).count();
+        delivery.hasBulkEntry = batches.getFirst().hasBulk();
+        if (delivery.hasBulkEntry) {
+            // Passes the entry to the flusher without waiting for the next fetch.
+            runAfterDeliveries(() -> {});
+        }
         if (delivery.tableEditCount > 0) {
             unflushedEditCount += delivery.tableEditCount;
             delivery.commitInstalls = shard.getJobs().fenceJobsForTableEdit();
@@ -244,10 +245,11 @@ public final class LogApplier implements ShardLog.Subscriber {
         for (Delivery delivery = unpublishedDeliveries.poll();
                 delivery != null;
                 delivery = unpublishedDeliveries.poll()) {
-            if (delivery.tableEditCount == 0) {
+            if (delivery.tableEditCount == 0 && !delivery.hasBulkEntry) {
                 deliveries.add(delivery);
             } else {
-                // The history derives the states within a group from sequences, and a table edit has none.
+                // The history derives the states within a group from sequences. A table edit has none, and a begin
+                // record skips some.
                 publishGroup(deliveries);
                 deliveries.clear();
                 Runnable commitInstalls = delivery.commitInstalls;

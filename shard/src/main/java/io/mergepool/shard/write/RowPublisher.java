@@ -10,12 +10,15 @@ import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
+import io.mergepool.protocol.BulkStep;
 import io.mergepool.protocol.LogEntry;
+import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.PartitionTombstone;
 import io.mergepool.protocol.ProducerState;
 import io.mergepool.protocol.StatementSnapshot;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.StoredFileErrors;
+import io.mergepool.shard.bulk.BulkManifests;
 import io.mergepool.shard.compaction.TombstoneRetention;
 import io.mergepool.shard.ownership.OwnedShard;
 import io.mergepool.shard.wal.Commit;
@@ -30,8 +33,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +56,8 @@ final class RowPublisher {
     /** Smaller pieces, as a table with many shards has, are encoded again as one block. Each block costs a merge time. */
     private static final int MIN_BLOCK_ROW_COUNT = 32;
 
+    private static final long NO_BEGIN_SLOT = -1;
+
     private final HostContext context;
     private final OwnedShard shard;
     private final LateRowFilter filter;
@@ -59,8 +66,8 @@ final class RowPublisher {
     private volatile long firstUnappliedSlot = Long.MAX_VALUE;
     /** Serial executor only. The tombstones up to this sequence reject no row. */
     private long expiredSequence;
-    /** Changes only at a BULK entry, when all earlier entries are applied and the later ones wait. */
-    private volatile boolean isExpirySuspended;
+    /** Serial executor only. The slot of the begin record of the shard's reservation, or NO_BEGIN_SLOT. */
+    private long beginSlot;
 
     /** Serial executor only. See {@code Manifest.tombstone_hold_sequence}. */
     private long tombstoneHoldSequence;
@@ -72,7 +79,8 @@ final class RowPublisher {
         this.shard = shard;
         this.committedSequence = shard.getManifest().getFlushedSequence();
         this.expiredSequence = shard.getManifest().getExpiredSequence();
-        this.isExpirySuspended = TombstoneRetention.isExpirySuspended(shard.getManifest());
+        this.beginSlot =
+                shard.getManifest().hasBulk() ? shard.getManifest().getBulk().getBeginSlot() : NO_BEGIN_SLOT;
         this.tombstoneHoldSequence = shard.getManifest().getTombstoneHoldSequence();
         this.schema = TableSchema.fromMessage(shard.getManifest().getSchema());
         this.filter = new LateRowFilter(context, shard.getManifest());
@@ -81,11 +89,6 @@ final class RowPublisher {
     /** Returns the sequence of the last accepted row. Thread-safe. */
     long getCommittedSequence() {
         return committedSequence;
-    }
-
-    /** Serial executor only. */
-    synchronized void skipSequences(long count) {
-        committedSequence += count;
     }
 
     /** Returns the schema after the last applied entry. Thread-safe. */
@@ -106,7 +109,6 @@ final class RowPublisher {
     /** Event loop only. */
     void handleManifestChange() {
         filter.setManifest(shard.getManifest());
-        isExpirySuspended = TombstoneRetention.isExpirySuspended(shard.getManifest());
     }
 
     /** Serial executor only. */
@@ -160,8 +162,24 @@ final class RowPublisher {
                         requests,
                         expiredSequence,
                         tombstoneHoldSequence,
-                        edits),
+                        edits,
+                        entries.getFirst().hasBulk()
+                                ? Optional.of(applyBulkStep(entries.getFirst().getBulk(), position.firstSlot()))
+                                : Optional.empty()),
                 lastSequences.build());
+    }
+
+    /** Applies a begin or abort record, which changes no visible row, and returns the edit with which a flush stores it. */
+    private UnaryOperator<Manifest> applyBulkStep(BulkStep step, long slot) {
+        if (!step.hasBegin()) {
+            beginSlot = beginSlot <= step.getAbortedBeginSlot() ? NO_BEGIN_SLOT : beginSlot;
+            return manifest -> BulkManifests.removeReservation(manifest, step.getAbortedBeginSlot());
+        }
+        long lastSequence = committedSequence;
+        committedSequence =
+                lastSequence + BulkManifests.countReservedSequences(schema.versioning() != null, step.getBegin());
+        beginSlot = slot;
+        return manifest -> BulkManifests.reserveSequences(manifest, slot, step.getBegin(), lastSequence);
     }
 
     private void removeLateRowsFromBacklog(long rowCount, long expandedBytes) {
@@ -199,7 +217,8 @@ final class RowPublisher {
                 batches.clear();
                 tombstoneHoldSequence = entry.getKind() == LogEntry.Kind.RETAIN_TOMBSTONES ? committedSequence + 1 : 0;
             }
-            long loggedExpiredSequence = isExpirySuspended ? 0 : entry.getExpiredSequence();
+            long loggedExpiredSequence =
+                    TombstoneRetention.isExpirySuspended(beginSlot != NO_BEGIN_SLOT) ? 0 : entry.getExpiredSequence();
             if (loggedExpiredSequence > expiredSequence || entry.hasSnapshot()) {
                 applyBatches(batches, null, blocks, acceptedCounts);
                 batches.clear();

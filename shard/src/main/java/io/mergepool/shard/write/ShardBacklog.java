@@ -69,8 +69,12 @@ public final class ShardBacklog implements AutoCloseable {
     private boolean areFilesLoadable;
     private boolean isClosed;
 
-    /** Counts the files of a claimed shard, and decides whether it is loaded. */
-    public ShardBacklog(HostContext context, Backlog backlog, Manifest manifest) {
+    /**
+     * Counts the files of a claimed shard, and decides whether it is loaded.
+     *
+     * @param isAdmitted whether the node has counted these files as loaded until now
+     */
+    public ShardBacklog(HostContext context, Backlog backlog, Manifest manifest, boolean isAdmitted) {
         this.backlog = backlog;
         this.tenant = backlog.getTenant(manifest.getTenantName());
         this.usage = backlog.addShard(manifest.getShard(), tenant);
@@ -83,8 +87,9 @@ public final class ShardBacklog implements AutoCloseable {
                 context.environment.memory().createReservation(manifest.getTenantName(), MemoryUse.METADATA);
         long loadBytes = estimateLoadBytes(manifest);
         this.isLoaded = fitsInChunks(manifest.getFilesList())
-                && backlog.canLoadBytes(tenant, loadBytes)
-                && backlog.canLoadKeyBytes(tenant, estimateKeyBytes(manifest));
+                && (isAdmitted
+                        || (backlog.canLoadBytes(tenant, loadBytes)
+                                && backlog.canLoadKeyBytes(tenant, estimateKeyBytes(manifest))));
         memtableMemory.setBytes(isLoaded ? loadBytes : 0);
         setFiles(manifest.getFilesList(), 0);
         backlog.recordInheritedRows(deltaRowCount);
@@ -155,6 +160,19 @@ public final class ShardBacklog implements AutoCloseable {
             backlog.addShareUsage(tenant, change);
             usage.addSize(change);
         }
+    }
+
+    public FileReservation createFileReservation() {
+        return new FileReservation(backlog, tenant);
+    }
+
+    public long getRowCount() {
+        return deltaRowCount + unflushedRowCount;
+    }
+
+    /** Returns the file metadata that is counted for the un-compacted rows. */
+    public long estimateRowKeyBytes() {
+        return keyMemory.estimateRowBytes(getRowCount(), deltaBytes + unflushedBytes);
     }
 
     /** Returns the RETRY_LATER error for a write of {@code writeSize}, or nothing if the write is admitted. */
@@ -274,11 +292,11 @@ public final class ShardBacklog implements AutoCloseable {
     }
 
     private void updateSize() {
-        long rowCount = deltaRowCount + unflushedRowCount;
+        long rowCount = getRowCount();
         long memtableBytes = Math.max(
                 estimator.estimateBytes(rowCount, deltaBytes + unflushedBytes) - absentColumnBytes,
                 rowCount == 0 ? 0 : measuredSize.usedBytes() + measuredSize.growthBytes());
-        long rowKeyBytes = keyMemory.estimateRowBytes(rowCount, deltaBytes + unflushedBytes);
+        long rowKeyBytes = estimateRowKeyBytes();
         long metadataBytes = Math.max(fileMetadataBytes, fileKeyBytes) + rowKeyBytes;
         long keyBytes = isClosed ? 0 : fileKeyBytes + rowKeyBytes;
         if (isLoaded) {

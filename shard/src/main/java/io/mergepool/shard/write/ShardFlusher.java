@@ -100,7 +100,7 @@ public final class ShardFlusher {
         shard.getJobs().getRowTracer().recordArrival(commit.firstSequence(), commit.rowCount());
         waitingRowCount += commit.rowCount();
         waitingBytes += commit.expandedBytes();
-        waitingEditCount += commit.edits().getCount();
+        waitingEditCount += countEdits(commit);
         waitingTruncationCount += hasTruncation(commit) ? 1 : 0;
         encodedBytes += sumEncodedBytes(List.of(commit));
         updateWaitingFraction();
@@ -112,7 +112,11 @@ public final class ShardFlusher {
         }
     }
 
-    /** Merges wait for the flush of a table edit. */
+    private static int countEdits(Commit commit) {
+        return commit.edits().getCount() + (commit.bulkEdit().isPresent() ? 1 : 0);
+    }
+
+    /** Merges wait for the flush of a table edit, and the sort of a bulk commit for that of its begin record. */
     private boolean isFlushDue() {
         return waitingBytes >= TARGET_DELTA_BYTES || waitingEditCount > 0;
     }
@@ -194,20 +198,25 @@ public final class ShardFlusher {
         return commit.edits().findTruncatedSequence().isPresent();
     }
 
-    /** A flush with truncations ends at the last one, so that it needs no file and frees space in a full store. */
+    /**
+     * A flush with truncations ends at the last one, so that it needs no file and frees space in a full store. Any other ends at a
+     * begin record, because a delta file has no gap for the reserved sequences.
+     */
     private void flushWaitingCommits() {
         boolean endsAtTruncation = waitingTruncationCount > 0;
         flushStartNanos = context.loop.getNanoTime();
         long flushBytes = 0;
+        boolean hasBulkEdit = false;
         while (endsAtTruncation
                 ? waitingTruncationCount > 0
-                : flushBytes < TARGET_DELTA_BYTES && !waitingCommits.isEmpty()) {
+                : flushBytes < TARGET_DELTA_BYTES && !hasBulkEdit && !waitingCommits.isEmpty()) {
             Commit commit = waitingCommits.removeFirst();
+            hasBulkEdit = commit.bulkEdit().isPresent();
             waitingTruncationCount -= hasTruncation(commit) ? 1 : 0;
             flushingCommits.add(commit);
             waitingRowCount -= commit.rowCount();
             waitingBytes -= commit.expandedBytes();
-            waitingEditCount -= commit.edits().getCount();
+            waitingEditCount -= countEdits(commit);
             flushBytes += commit.expandedBytes();
         }
         updateWaitingFraction();
@@ -358,9 +367,9 @@ public final class ShardFlusher {
         shard.getManifestWriter()
                 .editManifest(
                         manifest -> StoredManifest.setNextSlot(
-                                TombstoneRetention.recordFlush(
+                                applyBulkEdits(TombstoneRetention.recordFlush(
                                         LedgerStates.setLedger(addFile.apply(manifest), ledger),
-                                        flushingCommits.getLast().expiredSequence()),
+                                        flushingCommits.getLast().expiredSequence())),
                                 flushingCommits.getLast().position().endSlot()),
                         () -> {
                             shard.getCollector()
@@ -372,7 +381,19 @@ public final class ShardFlusher {
                         });
     }
 
+    private Manifest applyBulkEdits(Manifest manifest) {
+        Manifest result = manifest;
+        for (Commit commit : flushingCommits) {
+            result = commit.bulkEdit().orElse(UnaryOperator.identity()).apply(result);
+        }
+        return result;
+    }
+
     private void finishFlush(List<FileMetadata> droppedFiles) {
+        if (flushingCommits.stream().anyMatch(commit -> commit.bulkEdit().isPresent())) {
+            // The files of an ended reservation are garbage.
+            shard.getCollector().requestSweep();
+        }
         int editCount = TableEdits.collectEdits(flushingCommits).getCount();
         shard.getJobs().getRowTracer().recordFlush(shard.getManifest().getFlushedSequence(), flushStartNanos);
         if (editCount > 0) {

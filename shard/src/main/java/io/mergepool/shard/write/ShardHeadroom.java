@@ -4,6 +4,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.LogVolume;
 import io.mergepool.shard.HostContext;
+import io.mergepool.shard.bulk.BulkPreparer;
 import io.mergepool.shard.ownership.OwnedShard;
 import java.util.Map;
 import java.util.Optional;
@@ -48,6 +49,10 @@ public final class ShardHeadroom {
         volumes.forEach(
                 (headroom, volume) -> headroom.shard.getBacklog().addReservedSize(headroom.estimateSize(volume)));
         return Optional.empty();
+    }
+
+    public BulkPreparer getBulkPreparer() {
+        return shard.getBulkPreparer();
     }
 
     public void releaseRows(LogVolume volume) {

@@ -17,7 +17,7 @@ final class TenantUsage {
     /** The backlog of the shards whose delta files are not in memory. */
     volatile BacklogSize unloadedSize = BacklogSize.ZERO;
 
-    /** The part of loadedSize.metadataBytes that is keys. */
+    /** The part of loadedSize.metadataBytes that manifests state, which is without the columns that were added later. */
     long loadedKeyBytes;
 
     /** The size of the files in the shards' manifests. */
