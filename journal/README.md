@@ -16,6 +16,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [Many statements of one row](point-statements.md)
 - [Bulk commits](bulk-commits.md)
 - [Tenant catalogs in the log](catalog-in-the-log.md)
+- [Confirming the catalog replica](confirmed-catalog.md)
 - [ALTER TABLE without rewriting files](schema-changes.md)
 - [Dropping partitions, truncation and retention](partition-drops.md)
 - [Version column](version-column.md)

@@ -9,7 +9,7 @@ part, for clients other than Mergepool's driver.
 the first and its values from the second.
 
 **Fix.** The ticket holds a hash of the announced names, and `DoGet` fails before its first row if its plan has others. Types
-are left out, because a decimal's precision may differ between the two plans. A client that reads the schema from the stream
+were left out, because a decimal's precision may differ between the two plans; [announced-column-changes-its-type.md](announced-column-changes-its-type.md) added them without it. A client that reads the schema from the stream
 can say so in a header, and gets no error.
 
 **Cost.** Such a query now fails with `NOT_FOUND` and must be run again.

@@ -1,0 +1,42 @@
+# Confirming the catalog replica
+
+## Problem
+
+A node plans with its replica of the tenant's catalog, and an edit waits only a second for a silent node. Each path had to remember to
+confirm the replica: a commit by its precondition, a query at its owners, and anything else by a call to the leader. Testers found nine
+cases that forgot, and four in which a token or tenant outlived its replacement.
+
+A test then sent 46 kinds of request to a node with an outdated replica, after four kinds of edit and after a rotation. On 0.4.0, 76 of its
+233 cases failed.
+
+## Options
+
+Only the last was built.
+
+| Option | Result |
+|---|---|
+| An edit waits until each silent node's lease has ended | Each DDL statement takes seconds while any node is paused or cut off |
+| Every request reads the leader's catalog first | One rule, but each lookup and write gets a second round trip, and the leader a second call |
+| Add the missing calls | The next path forgets it again |
+| **Only one class may use the replica** | Lookups and writes keep their one round trip |
+
+`Warehouse` has no lookup by name any more. `readCatalog` asks the leader and checks the token. The replica is for `RequestCatalog`,
+which records the lookups of a plan, and reads the leader's catalog before any result or final error that no owner or leader has
+checked. `EntryPointTest` fails for a new RPC, action or command until that is listed.
+
+## Wrong guesses
+
+- The leader seemed the place to check a repeat's table. But it answers a repeat without its lease, so after a pause its own catalog can be
+  outdated. The sender's read is confirmed, and costs nothing for a new request.
+- Closing the calls of a revoked token from outside would give a final error to a write that is about to commit. Queries are failed at once,
+  but statements, streams and connections end at their next safe point.
+- Comparing the catalog version after a join of a system relation would starve a long query under frequent DDL. The owners compare it when
+  they take their snapshots.
+- The first run of the test on the new code found two more paths: an `INSERT` without a column list, and an ingest without rows.
+
+## Limits
+
+- A request that uses no table, such as `SELECT 1`, accepts a rotated token until the node's next poll, within a second.
+- Inside a transaction, an `INSERT` of constants is checked only at `COMMIT`, which then gives 40001 or 28P01.
+- A final error of a rotated token, or of an ingest whose table was renamed, still says nothing about earlier attempts. The first caller may
+  learn nothing, and the second has no table in which to look for its id. The Java client reports both as `UNAVAILABLE`.
