@@ -5,6 +5,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.QuerySelection;
+import io.mergepool.protocol.QueryStatus;
 import io.mergepool.protocol.StatementProgress;
 import java.io.IOException;
 import java.util.HexFormat;
@@ -68,11 +69,22 @@ final class QueryCommand {
                 .setQueryId(HexFormat.fromHexDigitsToLong(queryId))
                 .setCancels(true)
                 .build();
-        if (connection
-                        .callNodes(AdminServiceGrpc.getSelectQueriesMethod(), selection)
-                        .getQueriesCount()
-                == 0) {
-            throw new MergepoolException(ErrorCode.NOT_FOUND, "No running query has the id " + queryId);
+        QueryStatus status =
+                connection.callNodes(AdminServiceGrpc.getSelectQueriesMethod(), selection).getQueriesList().stream()
+                        .findAny()
+                        .orElseThrow(() ->
+                                new MergepoolException(ErrorCode.NOT_FOUND, "No running query has the id " + queryId));
+        switch (status.getCancelOutcome()) {
+            case CANCEL_STOPPED -> {}
+            case CANCEL_TOO_LATE ->
+                throw new MergepoolException(
+                        ErrorCode.NOT_FOUND,
+                        "The statement %s has succeeded before it could be cancelled".formatted(queryId));
+            case CANCEL_UNCONFIRMED, UNRECOGNIZED ->
+                throw new MergepoolException(
+                        ErrorCode.UNAVAILABLE,
+                        "The cancellation of %s is not confirmed, so its changes may be committed. Its client gets the outcome"
+                                .formatted(queryId));
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.mergepool.node;
 
+import com.google.common.annotations.VisibleForTesting;
 import io.grpc.ManagedChannel;
 import io.grpc.Server;
 import io.grpc.ServerInterceptor;
@@ -15,6 +16,7 @@ import io.mergepool.common.ThreadScheduling;
 import io.mergepool.frontend.FlightSqlService;
 import io.mergepool.frontend.flight.RowCountTickets;
 import io.mergepool.frontend.migration.LegacyStatements;
+import io.mergepool.frontend.statement.SqlServices;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.node.admin.AdminAuthorization;
 import io.mergepool.node.admin.AdminGrpcService;
@@ -449,5 +451,10 @@ final class StorageNode implements Incarnation {
 
     GroupWarehouse getWarehouse() {
         return warehouse;
+    }
+
+    @VisibleForTesting
+    SqlServices getSqlServices() {
+        return sql.getServices();
     }
 }

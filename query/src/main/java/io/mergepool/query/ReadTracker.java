@@ -1,5 +1,6 @@
 package io.mergepool.query;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.mergepool.format.key.Keys;
@@ -65,14 +66,19 @@ public final class ReadTracker {
     }
 
     public void addPosition(long queryPosition) {
-        position = Math.min(position, queryPosition);
+        checkState(
+                !hasReads() || position == queryPosition,
+                "An evaluation has read at position=%s and %s",
+                position,
+                queryPosition);
+        position = queryPosition;
     }
 
     public boolean hasReads() {
         return position != Long.MAX_VALUE;
     }
 
-    /** Returns the lowest position of the queries. Later queries read it too, while the owners retain it. */
+    /** Returns the position of the first query, at which all later ones read. */
     public long getPosition() {
         return position;
     }

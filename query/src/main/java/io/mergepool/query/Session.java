@@ -82,15 +82,25 @@ public record Session(
 
     /** Runs {@code plan} as a part of {@code statement}, and adds what it reads to {@code reads}. */
     public BatchIterator executeQuery(PlanNode plan, RunningStatement statement, ReadTracker reads) {
-        return queries.executeQuery(
-                plan,
-                new QueryOptions(
-                        caller,
-                        statement.getSql(),
-                        limits.queryMemoryBytes(),
-                        limits.queryTimeout(),
-                        statement,
-                        reads));
+        return queries.executeQuery(plan, createOptions(statement, reads, List.of()));
+    }
+
+    /** Keeps {@code tables} readable at the position of {@code reads}, which it chooses if there is none, until the result is closed. */
+    public BatchIterator holdSnapshots(List<TableDefinition> tables, RunningStatement statement, ReadTracker reads) {
+        return queries.executeQuery(new PlanNode.Values(List.of(), List.of()), createOptions(statement, reads, tables));
+    }
+
+    private QueryOptions createOptions(
+            RunningStatement statement, ReadTracker reads, List<TableDefinition> heldTables) {
+        return new QueryOptions(
+                caller,
+                statement.getSql(),
+                limits.queryMemoryBytes(),
+                limits.queryTimeout(),
+                statement.getStatementId(),
+                statement,
+                reads,
+                heldTables);
     }
 
     /** Also throws UNAUTHENTICATED if the token is revoked. */

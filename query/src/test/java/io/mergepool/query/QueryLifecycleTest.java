@@ -205,7 +205,8 @@ class QueryLifecycleTest {
             assertThatThrownBy(() -> GROUP.members
                             .getFirst()
                             .engine
-                            .readStatistics(EngineGroup.OPTIONS.caller(), TABLE, Duration.ofMillis(10)))
+                            .readStatistics(
+                                    TABLE, new QueryOptions("tenant", "", Long.MAX_VALUE, Duration.ofMillis(10))))
                     .hasCauseInstanceOf(QueryEngine.FaultTimeoutException.class)
                     .matches(error -> MergepoolException.hasCode(error, ErrorCode.UNAVAILABLE));
         } finally {

@@ -27,6 +27,9 @@ public interface ShardRead extends AutoCloseable {
         return holdPosition().thenCompose(this::acquireSnapshots);
     }
 
+    /** Lets later reads at the same position have copies of the acquired snapshots, until this read is closed. */
+    default void shareSnapshots() {}
+
     /** Releases the held states and closes the snapshots, also those that are still to be taken. Thread-safe. */
     @Override
     void close();

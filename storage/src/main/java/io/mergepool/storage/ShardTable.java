@@ -62,6 +62,7 @@ public final class ShardTable implements AutoCloseable {
     private final FileCache cache;
     private final FilePins pins = new FilePins();
     private final StateHistory history;
+    private final SharedSnapshots sharedSnapshots = new SharedSnapshots();
     private final AtomicInteger nextFileNumber = new AtomicInteger();
     /** A state with another file set is assigned while holding the monitor of pins. */
     private volatile ShardState state;
@@ -476,6 +477,14 @@ public final class ShardTable implements AutoCloseable {
 
     /** Like {@link #acquireSnapshot()}, for the state at a commit position. Throws POSITION_UNAVAILABLE if that is not retained. */
     public ShardSnapshot acquireSnapshot(long position) {
+        return sharedSnapshots.duplicateSnapshot(position).orElseGet(() -> acquireRetainedSnapshot(position));
+    }
+
+    public SharedSnapshots getSharedSnapshots() {
+        return sharedSnapshots;
+    }
+
+    private ShardSnapshot acquireRetainedSnapshot(long position) {
         synchronized (pins) {
             checkOpen();
             return new ShardSnapshot(history.getState(position), pins);

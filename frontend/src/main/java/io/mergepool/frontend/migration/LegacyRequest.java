@@ -63,16 +63,10 @@ public final class LegacyRequest {
             case StatementPlan.Mutation mutation ->
                 Streams.stream(mutation.changes()).map(RowChange::condition);
             case StatementPlan.QueryMutation mutation ->
-                streamScans(mutation.rowPlan())
+                mutation.rowPlan().listScans().stream()
                         .filter(scan -> scan.table().tableId() == plan.table().tableId())
                         .map(PlanNode.Scan::filter);
         };
-    }
-
-    private static Stream<PlanNode.Scan> streamScans(PlanNode plan) {
-        return plan instanceof PlanNode.Scan scan
-                ? Stream.of(scan)
-                : plan.getInputs().stream().flatMap(LegacyRequest::streamScans);
     }
 
     static MergepoolException createPartlyAppliedError(RequestId requestId, String tableName) {

@@ -41,10 +41,15 @@ final class ChangeEvaluator {
         this.changes = changes;
     }
 
-    /** Adds the rows of {@code plan} to the change set, and returns their number. */
+    /** For a statement that is not evaluated again. */
     long evaluatePlan(StatementPlan.RowChanges plan) {
+        return evaluatePlan(plan, new SourceSnapshots());
+    }
+
+    /** Adds the rows of {@code plan} to the change set, and returns their number. Throws a CONFLICT if it loses its snapshot. */
+    long evaluatePlan(StatementPlan.RowChanges plan, SourceSnapshots snapshots) {
         switch (plan) {
-            case StatementPlan.Insert insert -> evaluateInsert(insert);
+            case StatementPlan.Insert insert -> evaluateInsert(insert, snapshots);
             case StatementPlan.QueryMutation mutation -> evaluateQuery(mutation);
             case StatementPlan.Mutation mutation -> evaluateParameterRows(mutation, null);
         }
@@ -62,12 +67,19 @@ final class ChangeEvaluator {
         return requireNonNull(lastRows);
     }
 
-    private void evaluateInsert(StatementPlan.Insert insert) {
-        for (PlanNode source : insert.sources()) {
-            readRows(source, rows -> {
-                RowValidator.checkRows(insert.table().schema(), rows, rowIndex -> "Row " + (rowCount + rowIndex + 1));
-                addRows(insert.table(), rows);
-            });
+    private void evaluateInsert(StatementPlan.Insert insert, SourceSnapshots snapshots) {
+        try {
+            for (Iterator<PlanNode> sources = insert.sources().iterator(); sources.hasNext(); ) {
+                PlanNode source = sources.next();
+                snapshots.holdTables(source, sources::hasNext, session, statement, reads);
+                readRows(source, rows -> {
+                    RowValidator.checkRows(
+                            insert.table().schema(), rows, rowIndex -> "Row " + (rowCount + rowIndex + 1));
+                    addRows(insert.table(), rows);
+                });
+            }
+        } finally {
+            snapshots.releaseTables();
         }
     }
 

@@ -40,6 +40,7 @@ final class DmlExecution {
     private final @Nullable WriteAttempt attempt;
     private final Function<RequestCatalog, StatementPlan> planner;
     private final RowQueues rowQueues;
+    private SourceSnapshots sourceSnapshots = new SourceSnapshots();
     private final RequestCatalog catalog;
 
     /**
@@ -63,7 +64,7 @@ final class DmlExecution {
     /** Blocks until the changes are durable, and returns the number of changed rows. */
     long commitStatement() {
         try (RunningStatement statement = session.queries().registerStatement(session.caller(), sql)) {
-            return commitAttempt(statement).getRowCount();
+            return statement.runChange(() -> commitAttempt(statement)).getRowCount();
         }
     }
 
@@ -117,6 +118,8 @@ final class DmlExecution {
                         createRequest(legacyRowCount.getAsLong()).build());
             }
         }
+        // Those of an earlier plan have outdated definitions.
+        sourceSnapshots = new SourceSnapshots();
         ConflictPolicy policy = new ConflictPolicy(statement.getStatementId(), plan instanceof StatementPlan.Insert);
         try (RowQueues.Entry queueEntry = rowQueues.tryAddStatement(plan)) {
             while (true) {
@@ -159,7 +162,7 @@ final class DmlExecution {
         ReadTracker reads = new ReadTracker(policy.isAsOfSnapshot() ? plan.table() : null);
         try (ChangeSet changes = session.createChangeSet(statement::checkNotCancelled)) {
             ChangeEvaluator evaluator = new ChangeEvaluator(session, statement, reads, changes);
-            long rowCount = evaluator.evaluatePlan(plan);
+            long rowCount = evaluator.evaluatePlan(plan, sourceSnapshots);
             CommitRequest.Builder request =
                     createRequest(legacy.removeAppliedRows(changes, rowCount, reads.hasReads()));
             if (plan instanceof StatementPlan.Insert insert && insert.isPositional()) {
@@ -239,8 +242,8 @@ final class DmlExecution {
     private CommitOutcome commitChanges(
             RunningStatement statement, long tableId, ChangeSet changes, CommitRequest request) {
         session.checkNotCancelled();
-        statement.startCommit();
-        return (attempt == null
+        return statement
+                .callCommit(() -> attempt == null
                         ? changes.commitChanges(null, request)
                         : attempt.commitStatement(tableId, changes, request))
                 .join();

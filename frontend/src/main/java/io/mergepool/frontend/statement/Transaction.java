@@ -91,9 +91,11 @@ public final class Transaction implements AutoCloseable {
     /** Evaluates {@code plan}, and returns the number of rows that it changes. */
     long addStatement(StatementPlan.RowChanges plan, RequestCatalog catalog, String sql) {
         try (RunningStatement statement = session.queries().registerStatement(session.caller(), sql)) {
-            statement.startEvaluation();
             ReadTracker reads = new ReadTracker(null);
-            long rowCount = new ChangeEvaluator(session, statement, reads, getChanges()).evaluatePlan(plan);
+            long rowCount = statement.runChange(() -> {
+                statement.startEvaluation();
+                return new ChangeEvaluator(session, statement, reads, getChanges()).evaluatePlan(plan);
+            });
             if (plan instanceof StatementPlan.Insert insert && insert.isPositional()) {
                 positionalTableIds.add(plan.table().tableId());
             }
@@ -134,8 +136,10 @@ public final class Transaction implements AutoCloseable {
             if (readSet.getPosition() != Long.MAX_VALUE) {
                 request.setReadSet(readSet);
             }
-            try {
-                getChanges().commitChanges(null, request.build()).join();
+            try (RunningStatement statement = session.queries().registerStatement(session.caller(), "COMMIT")) {
+                var _ = statement.runChange(() -> statement
+                        .callCommit(() -> getChanges().commitChanges(null, request.build()))
+                        .join());
             } catch (RuntimeException cause) {
                 MergepoolException error = GrpcErrors.toMergepoolException(cause);
                 throw error.getReason() == ErrorReason.STALE_CATALOG ? RequestCatalog.createConflict(error) : error;

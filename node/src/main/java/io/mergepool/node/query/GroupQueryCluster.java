@@ -157,6 +157,11 @@ public final class GroupQueryCluster implements QueryCluster {
             }
 
             @Override
+            public void shareSnapshots() {
+                read.shareSnapshots();
+            }
+
+            @Override
             public void close() {
                 read.close();
             }

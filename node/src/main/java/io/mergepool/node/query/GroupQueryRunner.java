@@ -24,8 +24,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /**
  * Runs queries on the group. While a shard is moving or its owner is unreachable, it reads the placement again and
@@ -67,11 +67,7 @@ public final class GroupQueryRunner implements QueryRunner {
 
     @Override
     public BatchIterator executeQuery(PlanNode plan, QueryOptions options) {
-        return runOnOwners(
-                options.caller(),
-                options.sql(),
-                options.timeout(),
-                usedTime -> engine.executeQuery(plan, options, usedTime));
+        return runOnOwners(options, (listed, usedTime) -> engine.executeQuery(plan, listed, usedTime));
     }
 
     @Override
@@ -80,12 +76,10 @@ public final class GroupQueryRunner implements QueryRunner {
                 .thenApply(query -> query.withCompletion(() -> {
                     Iterator<StartedQuery> firstAttempt = List.of(query).iterator();
                     return runOnOwners(
-                            options.caller(),
-                            options.sql(),
-                            options.timeout(),
-                            usedTime -> firstAttempt.hasNext()
+                            options,
+                            (listed, usedTime) -> firstAttempt.hasNext()
                                     ? firstAttempt.next().awaitResult()
-                                    : engine.executeQuery(plan, options, usedTime));
+                                    : engine.executeQuery(plan, listed, usedTime));
                 }));
     }
 
@@ -106,10 +100,9 @@ public final class GroupQueryRunner implements QueryRunner {
             return cached.statistics;
         }
         TableStatistics statistics = runOnOwners(
-                caller,
-                "(statistics of " + table.name() + ")",
-                Futures.REQUEST_TIMEOUT,
-                _ -> engine.readStatistics(caller, table, Futures.REQUEST_TIMEOUT));
+                new QueryOptions(
+                        caller, "(statistics of " + table.name() + ")", Long.MAX_VALUE, Futures.REQUEST_TIMEOUT),
+                (listed, _) -> engine.readStatistics(table, listed));
         Duration lifetime = Duration.ofMillis(
                 Math.clamp(statistics.rowCount() / ROWS_PER_CACHED_MILLISECOND, 2000, MAX_CACHED_MILLIS));
         statisticsByTableId.put(
@@ -118,15 +111,29 @@ public final class GroupQueryRunner implements QueryRunner {
         return statistics;
     }
 
-    /** {@code attempt} receives the part of {@code queryTimeout} that earlier attempts have used. */
-    private <T> T runOnOwners(QueryCaller caller, String sql, Duration queryTimeout, Function<Duration, T> attempt) {
+    /**
+     * Lists the query under one id during and between its attempts.
+     *
+     * @param attempt receives options with a statement, and the part of the timeout that earlier attempts have used
+     */
+    private <T> T runOnOwners(QueryOptions options, BiFunction<QueryOptions, Duration, T> attempt) {
+        if (options.statement() != null) {
+            return repeatAttempts(options, options.statement(), attempt);
+        }
+        try (RunningStatement query = engine.registerStatement(options.queryId(), options.caller(), options.sql())) {
+            return repeatAttempts(options.withStatement(query), query, attempt);
+        }
+    }
+
+    private <T> T repeatAttempts(
+            QueryOptions options, RunningStatement statement, BiFunction<QueryOptions, Duration, T> attempt) {
         Stopwatch stopwatch = Stopwatch.createStarted();
-        QueryRetryWindow window = new QueryRetryWindow(queryTimeout);
+        QueryRetryWindow window = new QueryRetryWindow(options.timeout());
         boolean hasWaitedInFull = false;
         for (int retryIndex = 0; ; retryIndex++) {
             Duration startTime = stopwatch.elapsed();
             try {
-                T result = attempt.apply(window.getUsedTime());
+                T result = attempt.apply(options, window.getUsedTime());
                 if (hasWaitedInFull) {
                     catalog.wakeWaiters();
                 }
@@ -139,6 +146,7 @@ public final class GroupQueryRunner implements QueryRunner {
                 if (!isRetryable || Context.current().isCancelled()) {
                     throw error;
                 }
+                statement.checkNotCancelled();
                 catalog.checkStoreAccess();
                 if (!window.allowsRetry(startTime, stopwatch.elapsed(), error)) {
                     throw new MergepoolException(
@@ -147,25 +155,21 @@ public final class GroupQueryRunner implements QueryRunner {
                                     .formatted(Futures.REQUEST_TIMEOUT.toSeconds(), error.getMessage()),
                             error);
                 }
-                // Operators must see and be able to cancel a query between its attempts too.
-                RunningStatement waitingQuery = engine.registerStatement(caller, sql);
-                try (waitingQuery) {
-                    // The refresh is not awaited, so the deadline applies even while the store is unreachable.
-                    var _ = catalog.refreshSnapshot();
-                    tenantRefresher.accept(caller.tenantName());
-                    int waiterCount = Math.min(MAX_RESUME_INTERVAL_COUNT, catalog.getWaiterCount());
-                    // Some of the waiting queries are due soon, and the first to succeed wakes the others.
-                    hasWaitedInFull = !QueryBackoff.awaitAttempt(
-                            retryIndex,
-                            delay -> catalog.awaitChange(delay).join(),
-                            catalog::getWaiterCount,
-                            ThreadLocalRandom.current());
-                    if (!hasWaitedInFull) {
-                        Uninterruptibles.sleepUninterruptibly(RESUME_INTERVAL.multipliedBy(
-                                ThreadLocalRandom.current().nextInt(waiterCount + 1)));
-                    }
+                // The refresh is not awaited, so the deadline applies even while the store is unreachable.
+                var _ = catalog.refreshSnapshot();
+                tenantRefresher.accept(options.tenantName());
+                int waiterCount = Math.min(MAX_RESUME_INTERVAL_COUNT, catalog.getWaiterCount());
+                // Some of the waiting queries are due soon, and the first to succeed wakes the others.
+                hasWaitedInFull = !QueryBackoff.awaitAttempt(
+                        retryIndex,
+                        delay -> catalog.awaitChange(delay).join(),
+                        catalog::getWaiterCount,
+                        ThreadLocalRandom.current());
+                if (!hasWaitedInFull) {
+                    Uninterruptibles.sleepUninterruptibly(RESUME_INTERVAL.multipliedBy(
+                            ThreadLocalRandom.current().nextInt(waiterCount + 1)));
                 }
-                waitingQuery.checkNotCancelled();
+                statement.checkNotCancelled();
             }
         }
     }

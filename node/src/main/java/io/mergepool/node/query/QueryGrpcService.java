@@ -31,7 +31,7 @@ public final class QueryGrpcService extends QueryServiceGrpc.QueryServiceImplBas
 
     @Override
     public void selectQueries(QuerySelection selection, StreamObserver<QueryList> observer) {
-        Futures.respondNow(observer, () -> engine.selectQueries(selection));
+        Futures.respondLater(observer, () -> engine.startSelection(selection));
     }
 
     /** Ends the streams, which would otherwise keep the server from terminating. */

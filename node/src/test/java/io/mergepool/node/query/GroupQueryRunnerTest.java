@@ -1,5 +1,6 @@
 package io.mergepool.node.query;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
@@ -9,8 +10,10 @@ import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
+import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.node.catalog.Catalog;
+import io.mergepool.protocol.QuerySelection;
 import io.mergepool.query.QueryOptions;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.execution.QueryCluster;
@@ -21,9 +24,11 @@ import io.mergepool.storage.scan.ColumnPageCache;
 import io.mergepool.store.InMemoryObjectStore;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -43,23 +48,52 @@ class GroupQueryRunnerTest {
         QueryCluster cluster = Reflection.newProxy(QueryCluster.class, (_, _, _) -> {
             throw errors.next();
         });
-        TableSchema schema =
-                new TableSchema(List.of(new Column("id", ColumnType.BIGINT, false)), List.of(0), OptionalInt.empty());
-        PlanNode plan = new PlanNode.Scan(new TableDefinition("acme", "t", 1, schema, 1), List.of(0), Expression.TRUE);
 
-        try (QueryEngine engine = new QueryEngine(
+        try (QueryEngine engine = createEngine(cluster)) {
+            assertThatThrownBy(() -> executeQuery(engine)).isSameAs(timeoutError);
+        }
+    }
+
+    @Test
+    void listsAndCancelsQueryUnderOneIdInAllItsAttempts() {
+        AtomicReference<QueryEngine> engineReference = new AtomicReference<>();
+        List<Long> listedIds = new ArrayList<>();
+        QueryCluster cluster = Reflection.newProxy(QueryCluster.class, (_, _, _) -> {
+            QuerySelection.Builder selection = QuerySelection.newBuilder();
+            if (listedIds.size() == 3) {
+                selection.setQueryId(listedIds.getFirst()).setCancels(true);
+            }
+            listedIds.add(engineReference
+                    .get()
+                    .selectQueries(selection.build())
+                    .getQueries(0)
+                    .getQueryId());
+            throw new MergepoolException(ErrorCode.NOT_OWNER, "The shard is moving");
+        });
+
+        try (QueryEngine engine = createEngine(cluster)) {
+            engineReference.set(engine);
+
+            assertThatThrownBy(() -> executeQuery(engine)).hasMessageContaining("query cancel");
+            assertThat(listedIds).hasSize(4).containsOnly(listedIds.getFirst());
+        }
+    }
+
+    private static QueryEngine createEngine(QueryCluster cluster) {
+        return new QueryEngine(
                 cluster,
                 MemoryManager.createUnlimited(),
                 new ColumnPageCache(MemoryManager.createUnlimited()),
                 _ -> Runnable::run,
                 1,
-                new SimpleMeterRegistry())) {
-            GroupQueryRunner runner =
-                    new GroupQueryRunner(engine, new Catalog("group", new InMemoryObjectStore(), loop), _ -> {});
+                new SimpleMeterRegistry());
+    }
 
-            assertThatThrownBy(() -> runner.executeQuery(
-                            plan, new QueryOptions("acme", "", Long.MAX_VALUE, Duration.ofMinutes(1))))
-                    .isSameAs(timeoutError);
-        }
+    private BatchIterator executeQuery(QueryEngine engine) {
+        TableSchema schema =
+                new TableSchema(List.of(new Column("id", ColumnType.BIGINT, false)), List.of(0), OptionalInt.empty());
+        PlanNode plan = new PlanNode.Scan(new TableDefinition("acme", "t", 1, schema, 1), List.of(0), Expression.TRUE);
+        return new GroupQueryRunner(engine, new Catalog("group", new InMemoryObjectStore(), loop), _ -> {})
+                .executeQuery(plan, new QueryOptions("acme", "", Long.MAX_VALUE, Duration.ofMinutes(1)));
     }
 }

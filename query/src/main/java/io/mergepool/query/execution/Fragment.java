@@ -83,7 +83,7 @@ final class Fragment {
 
     /** Reads this node's rows of the lookup {@code plan} without blocking. If it succeeds, {@link #runPlan} reads no storage. */
     boolean tryReadLookupRows(PlanNode plan) {
-        PlanNode.Scan scan = ScanPlans.listScans(plan).getFirst();
+        PlanNode.Scan scan = plan.listScans().getFirst();
         ScanRequest request = scanPlans.getPlan(scan).request().toBuilder()
                 .addAllColumnIndexes(scan.columnIndexes())
                 .build();
@@ -110,6 +110,13 @@ final class Fragment {
         return rows;
     }
 
+    /** Takes the place of {@link #runPlan} for holds_snapshots. Returns on the coordinator once all nodes hold theirs. */
+    void holdSnapshots() {
+        read.awaitSnapshots(tasks, exchanges);
+        read.shareSnapshots();
+        exchanges.combineValues(new long[1], List.of(Math::max));
+    }
+
     /** Runs {@code step} inside the task group once {@code input} has completed. A failure of either fails the group. */
     void runAfter(CompletableFuture<?> input, Executor executor, Runnable step) {
         var _ = input.thenRunAsync(
@@ -126,6 +133,10 @@ final class Fragment {
 
     /** Runs {@code plan} on a node other than the coordinator, and ends the fragment when its rows are sent. */
     void sendResult(PlanNode plan) {
+        if (message.getHoldsSnapshots()) {
+            holdSnapshots();
+            return;
+        }
         runPlan(plan);
         var _ = exchanges.getSendCompletion().thenRun(this::finishSending);
     }

@@ -86,6 +86,13 @@ final class FragmentRead {
         }
     }
 
+    /** Call it after {@link #awaitSnapshots}. See {@link ShardRead#shareSnapshots}. */
+    void shareSnapshots() {
+        if (read != null) {
+            read.shareSnapshots();
+        }
+    }
+
     /** Returns the snapshots of all tables, if they are taken. Call it from inside the task group. */
     Optional<List<ShardSnapshot>> findSnapshots() {
         return !negotiatesPosition && acquisition.state() == Future.State.SUCCESS

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.TenantSemaphore;
 import io.mergepool.format.batch.BatchIterator;
+import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.PlanFragment;
 import io.mergepool.protocol.QueryMessage;
 import io.mergepool.protocol.ShardId;
@@ -204,11 +205,29 @@ final class QueryAttempt implements StartedQuery {
         return fragment.read.startRead(message);
     }
 
+    /** Returns a result without rows, which ends the fragments when it is closed. */
+    private BatchIterator holdSnapshots() {
+        fragment.holdSnapshots();
+        return new BatchIterator() {
+            @Override
+            public @Nullable RowBatch readBatch() {
+                return null;
+            }
+
+            @Override
+            public void close() {
+                tasks.finishGroup();
+            }
+        };
+    }
+
     private BatchIterator runPlan() {
-        BatchIterator result = new ResultBatches(fragment, fragment.exchanges.openResult(fragment.runPlan(plan)));
+        BatchIterator result = message.getHoldsSnapshots()
+                ? holdSnapshots()
+                : new ResultBatches(fragment, fragment.exchanges.openResult(fragment.runPlan(plan)));
         ReadTracker reads = findReads();
         if (reads != null) {
-            for (PlanNode.Scan scan : ScanPlans.listScans(plan)) {
+            for (PlanNode.Scan scan : plan.listScans()) {
                 reads.addScan(scan.table(), fragment.scanPlans.getPlan(scan));
             }
             if (message.getSequenceCount() > 0) {

@@ -1,6 +1,5 @@
 package io.mergepool.query.execution;
 
-import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import io.grpc.Context;
 import io.mergepool.common.ErrorCode;
@@ -17,7 +16,6 @@ import io.mergepool.protocol.QueryList;
 import io.mergepool.protocol.QueryMessage;
 import io.mergepool.protocol.QueryNode;
 import io.mergepool.protocol.QuerySelection;
-import io.mergepool.protocol.QueryStatus;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.query.QueryCaller;
 import io.mergepool.query.QueryOptions;
@@ -36,6 +34,7 @@ import io.mergepool.query.task.TaskScheduler;
 import io.mergepool.storage.scan.ColumnPageCache;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,12 +46,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,7 +61,6 @@ import org.slf4j.LoggerFactory;
 public final class QueryEngine implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(QueryEngine.class);
 
-    private static final int MAX_LISTED_SQL_LENGTH = 1000;
     private static final int MAX_BLOCKED_LOOKUP_COUNT = 10_000;
 
     /** For each tenant. Each holds a thread on every owner, and more would only share the same CPUs. A permit ends with the first batch. */
@@ -181,6 +176,13 @@ public final class QueryEngine implements AutoCloseable {
             } catch (MergepoolException error) {
                 if (template.getSplitsRowLimit() && error.getCause() instanceof SortExecutor.ShareExceededException) {
                     template.setSplitsRowLimit(false);
+                } else if (error.getReason() == ErrorReason.POSITION_UNAVAILABLE
+                        && options.reads() != null
+                        && options.reads().hasReads()) {
+                    throw new MergepoolException(
+                            ErrorCode.RETRY_LATER,
+                            ErrorReason.CONFLICT,
+                            "The snapshot of the statement is no longer available: " + error.getMessage());
                 } else if (!template.getNegotiatesPosition() && error.getReason() == ErrorReason.POSITION_UNAVAILABLE) {
                     template.setNegotiatesPosition(true);
                 } else {
@@ -208,9 +210,7 @@ public final class QueryEngine implements AutoCloseable {
     }
 
     /** Reads metadata only. Fails as {@link #executeQuery} does. */
-    public TableStatistics readStatistics(QueryCaller caller, TableDefinition table, Duration timeout) {
-        QueryOptions options =
-                new QueryOptions(caller, "(statistics of " + table.name() + ")", Long.MAX_VALUE, timeout);
+    public TableStatistics readStatistics(TableDefinition table, QueryOptions options) {
         try (BatchIterator rows = createAttempt(
                         new PlanNode.Scan(
                                 table,
@@ -233,14 +233,15 @@ public final class QueryEngine implements AutoCloseable {
                 memory.createReservation(options.tenantName(), MemoryUse.STATEMENT, options.memoryLimitBytes());
         ScanPlans scanPlans = new ScanPlans(reservation);
         PlanCost cost = PlanCost.measurePlan(plan);
-        Optional<PlanNode> sequenceScan = Optional.ofNullable(options.reads())
-                .flatMap(ReadTracker::findSequenceTable)
-                .map(table -> new PlanNode.Scan(table, List.of(), Expression.TRUE));
+        Optional<TableDefinition> sequenceTable =
+                Optional.ofNullable(options.reads()).flatMap(ReadTracker::findSequenceTable);
+        List<PlanNode> roots = new ArrayList<>(List.of(plan));
+        sequenceTable.ifPresent(table -> roots.add(createScanOfAllShards(table)));
+        options.heldTables().forEach(table -> roots.add(createScanOfAllShards(table)));
         SequencedMap<QueryNode, List<ShardId>> shardsByNode;
         try {
             reservation.reserveBytes(cost.estimateHeapBytes());
-            shardsByNode = scanPlans.assignShards(
-                    sequenceScan.map(scan -> List.of(plan, scan)).orElseGet(() -> List.of(plan)), cluster);
+            shardsByNode = scanPlans.assignShards(roots, cluster);
             if (!message.getReadsStatistics()) {
                 message.setCatalogVersion(cluster.checkNames(scanPlans.getScans()))
                         .setListsTables(Iterables.any(
@@ -266,13 +267,11 @@ public final class QueryEngine implements AutoCloseable {
         if (nodes.size() > 1 && ScanPlans.hasJoin(plan)) {
             message.putAllOwnersByTableId(scanPlans.listShardOwners(shards));
         }
-        if (sequenceScan.isPresent()) {
+        if (sequenceTable.isPresent()) {
             message.setSequenceCount(shards.stream().mapToInt(List::size).sum());
         }
-        RunningStatement statement = options.statement();
-        if (statement != null) {
-            message.setStatementId(statement.getStatementId());
-        }
+        message.setListedId(options.queryId())
+                .setHoldsSnapshots(!options.heldTables().isEmpty());
         Fragment fragment = registerFragment(
                 ThreadLocalRandom.current().nextLong(),
                 message.build(),
@@ -307,6 +306,10 @@ public final class QueryEngine implements AutoCloseable {
                 readsStatistics || !(isBulk || cost.isCostly())
                         ? null
                         : isBulk ? bulkQueryPermits : costlyLookupPermits);
+    }
+
+    private static PlanNode createScanOfAllShards(TableDefinition table) {
+        return new PlanNode.Scan(table, List.of(), Expression.TRUE);
     }
 
     /** The error is final only if one attempt of the tenant's own query has had the whole timeout. */
@@ -447,59 +450,35 @@ public final class QueryEngine implements AutoCloseable {
 
     /** Lists a statement among the running queries until the result is closed. */
     public RunningStatement registerStatement(QueryCaller caller, String sql) {
-        RunningStatement statement = new RunningStatement(caller, sql, statements::remove);
+        return registerStatement(ThreadLocalRandom.current().nextLong(), caller, sql);
+    }
+
+    public RunningStatement registerStatement(long statementId, QueryCaller caller, String sql) {
+        RunningStatement statement = new RunningStatement(statementId, caller, sql, statements::remove);
         statements.add(statement);
         return statement;
+    }
+
+    /** Blocks while the result of {@link #startSelection} is incomplete, which only that of a cancellation is. */
+    public QueryList selectQueries(QuerySelection selection) {
+        return startSelection(selection).join();
     }
 
     /**
      * Returns this node's parts of the selected queries and statements, and cancels them if asked. Only a coordinator has the
      * SQL text.
      */
-    public QueryList selectQueries(QuerySelection selection) {
-        QueryList.Builder queries = QueryList.newBuilder();
-        registrationsByQueryId.forEach((queryId, registration) -> {
-            PlanFragment message = registration.fragment.message;
-            TaskGroup tasks = registration.fragment.tasks;
-            QueryStatus.Builder status = QueryStatus.newBuilder()
-                    .setQueryId(message.hasStatementId() ? message.getStatementId() : queryId)
-                    .setTenantName(message.getTenantName())
-                    .setSql(registration.options == null ? "" : registration.options.sql())
-                    .setElapsedMillis(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - registration.startNanos))
-                    .setCpuMillis(tasks.getCpuTime().toMillis())
-                    .setMemoryBytes(tasks.getMemory().getUsedBytes())
-                    .setNodeCount(1);
-            addIfSelected(queries, selection, message.getTenantId(), status, tasks::failGroup);
-        });
-        Set<Long> listedIds =
-                queries.getQueriesList().stream().map(QueryStatus::getQueryId).collect(Collectors.toSet());
-        for (RunningStatement statement : statements) {
-            QueryStatus.Builder status = statement
-                    .getStatus()
-                    .setSql(statement.getSql())
-                    .setNodeCount(listedIds.contains(statement.getStatementId()) ? 0 : 1);
-            addIfSelected(queries, selection, statement.getTenantId(), status, statement::cancelStatement);
-        }
-        return queries.build();
-    }
-
-    private static void addIfSelected(
-            QueryList.Builder queries,
-            QuerySelection selection,
-            long tenantId,
-            QueryStatus.Builder status,
-            Consumer<MergepoolException> canceller) {
-        if ((selection.hasQueryId() && selection.getQueryId() != status.getQueryId())
-                || (selection.hasTenantId() && selection.getTenantId() != tenantId)
-                || !(selection.getTenantName().isEmpty()
-                        || selection.getTenantName().equals(status.getTenantName()))) {
-            return;
-        }
-        queries.addQueries(status.setSql(Ascii.truncate(status.getSql(), MAX_LISTED_SQL_LENGTH, "...")));
-        if (selection.getCancels()) {
-            canceller.accept(new MergepoolException(
-                    ErrorCode.QUERY_LIMIT_EXCEEDED, "The query was cancelled with `mergepool query cancel`"));
-        }
+    public CompletableFuture<QueryList> startSelection(QuerySelection selection) {
+        QuerySelector selector = new QuerySelector(selection);
+        // A statement comes first, because an attempt checks it after registering its fragment.
+        statements.forEach(selector::addStatement);
+        registrationsByQueryId
+                .values()
+                .forEach(registration -> selector.addFragment(
+                        registration.fragment,
+                        registration.options == null ? "" : registration.options.sql(),
+                        registration.startNanos));
+        return selector.finishSelection();
     }
 
     /** Fails the queries that this node coordinates for a revoked token. A statement checks its token at each of its steps. */

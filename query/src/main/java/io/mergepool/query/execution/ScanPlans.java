@@ -77,14 +77,6 @@ final class ScanPlans {
         return Maps.transformValues(owners, PlanFragment.ShardOwners.Builder::build);
     }
 
-    static List<PlanNode.Scan> listScans(PlanNode plan) {
-        return plan instanceof PlanNode.Scan scan
-                ? List.of(scan)
-                : plan.getInputs().stream()
-                        .flatMap(input -> listScans(input).stream())
-                        .toList();
-    }
-
     static boolean hasJoin(PlanNode plan) {
         return plan instanceof PlanNode.Join || Iterables.any(plan.getInputs(), ScanPlans::hasJoin);
     }

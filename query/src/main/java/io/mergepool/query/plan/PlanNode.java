@@ -12,6 +12,14 @@ import org.jspecify.annotations.Nullable;
  * node's input. Only Sort orders rows, and only Project, Filter and Limit keep that order.
  */
 public sealed interface PlanNode {
+    default List<Scan> listScans() {
+        return this instanceof Scan scan
+                ? List.of(scan)
+                : getInputs().stream()
+                        .flatMap(input -> input.listScans().stream())
+                        .toList();
+    }
+
     long NO_LIMIT = Long.MAX_VALUE;
 
     /**

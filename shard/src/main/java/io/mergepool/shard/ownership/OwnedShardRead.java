@@ -23,6 +23,9 @@ final class OwnedShardRead implements ShardRead {
     // Guarded by this.
     private final List<StateHistory.Hold> holds = new ArrayList<>();
     private final List<ShardSnapshot> snapshots = new ArrayList<>();
+    private List<OwnedShard> snapshotShards = List.of();
+    private long snapshotPosition;
+    private boolean isSharing;
     private boolean isClosed;
 
     OwnedShardRead(HostContext context, ShardSet shardSet, List<ShardId> shardIds) {
@@ -39,7 +42,12 @@ final class OwnedShardRead implements ShardRead {
     @Override
     public CompletableFuture<List<ShardSnapshot>> acquireSnapshots(long position) {
         return callOnLoop(shards -> {
-            holdStates(shards, shard -> shard.getRetention().holdState(position));
+            holdStates(
+                    shards.stream()
+                            .filter(shard ->
+                                    !shard.getTable().getSharedSnapshots().hasPosition(position))
+                            .toList(),
+                    shard -> shard.getRetention().holdState(position));
             return awaitSnapshots(shards, position);
         });
     }
@@ -98,7 +106,22 @@ final class OwnedShardRead implements ShardRead {
         shards.forEach(shard -> snapshots.add(shard.acquireSnapshot(position)));
         shardSet.lease.checkValid();
         releaseHolds();
+        snapshotShards = shards;
+        snapshotPosition = position;
         return List.copyOf(snapshots);
+    }
+
+    @Override
+    public synchronized void shareSnapshots() {
+        checkOpen();
+        isSharing = true;
+        for (int index = 0; index < snapshots.size(); index++) {
+            snapshotShards
+                    .get(index)
+                    .getTable()
+                    .getSharedSnapshots()
+                    .addSnapshot(snapshotPosition, snapshots.get(index));
+        }
     }
 
     private void checkOpen() {
@@ -116,6 +139,14 @@ final class OwnedShardRead implements ShardRead {
     public synchronized void close() {
         isClosed = true;
         releaseHolds();
+        for (int index = 0; isSharing && index < snapshots.size(); index++) {
+            snapshotShards
+                    .get(index)
+                    .getTable()
+                    .getSharedSnapshots()
+                    .removeSnapshot(snapshotPosition, snapshots.get(index));
+        }
+        snapshotShards = List.of();
         snapshots.forEach(ShardSnapshot::close);
         snapshots.clear();
     }
