@@ -2,15 +2,18 @@ package io.mergepool.node;
 
 import static io.mergepool.node.TestGroup.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.TenantDeletion;
+import io.mergepool.protocol.TenantReference;
 import io.mergepool.protocol.TenantUpdate;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.store.StoredMessages;
@@ -19,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,9 +79,29 @@ class DamagedLogTest {
         assertThat(laterClient.queryRows("SHOW TABLES")).containsExactly(List.of("other"));
     }
 
+    @Test
+    void namesMissingStreamForTokenAndAdminCalls() throws Exception {
+        node.stopGracefully(Duration.ofSeconds(10));
+        node.close();
+        group.deleteKeys(key -> key.contains("/wal/"));
+        StorageNode laterNode = group.startNode("b");
+        MergepoolClient admin = group.connect(laterNode, group.secrets.adminToken());
+
+        List<ThrowingCallable> calls = List.of(
+                () -> group.connect(laterNode, token).queryRows("SELECT * FROM t"),
+                () -> admin.callAdmin(
+                        AdminServiceGrpc.getRotateTokenMethod(),
+                        TenantReference.newBuilder().setTenantName("shop").build()),
+                () -> laterNode.getCatalogLog().readTenant("shop"));
+
+        calls.forEach(call -> assertThatThrownBy(call)
+                .hasMessageContaining("/wal/0/")
+                .matches(error -> MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA)));
+    }
+
     /** The procedure of "A lost log stream" in docs/recovery.md. */
     @ParameterizedTest
-    @ValueSource(strings = {"/slots/ /copies/", "/leader"})
+    @ValueSource(strings = {"/slots/ /copies/", "/leader", "/wal/"})
     void replacesTenantWhoseStreamCannotBeRecovered(String keyParts) throws Exception {
         client.execute("INSERT INTO t VALUES (1)");
         ShardId shard = node.getCatalogLog()

@@ -84,6 +84,30 @@ class MissingCatalogTest {
         }
     }
 
+    @Test
+    void namesCatalogThatIsRolledBackWithItsVersionRecordToLaterTenant() throws Exception {
+        try (TestGroup group = new TestGroup(directory)) {
+            StorageNode node = group.startNode("first");
+            Map<String, byte[]> earlierBodies = Maps.toMap(
+                    group.listKeys().stream()
+                            .filter(key -> key.contains("/catalog/") || key.equals(VERSION_KEY))
+                            .toList(),
+                    key -> group.store.get(key).join().orElseThrow().body());
+            String token = group.createTenant("shop");
+            node.close();
+            earlierBodies.forEach(
+                    (key, body) -> group.store.put(key, ByteBuffer.wrap(body)).join());
+            StorageNode laterNode = group.startNode("second");
+
+            assertThatThrownBy(() -> group.connect(laterNode, token).queryRows("SHOW TABLES"))
+                    .hasMessageContainingAll("/catalog/default", "rolled back")
+                    .matches(error -> MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA));
+            TestGroup.assertFails(
+                    ErrorCode.UNAUTHENTICATED,
+                    () -> group.connect(laterNode, token + "x").queryRows("SHOW TABLES"));
+        }
+    }
+
     /** The procedure of "An earlier catalog" in docs/recovery.md. */
     @Test
     void startsWithEarlierCatalogOnceVersionRecordIsDeleted() throws Exception {

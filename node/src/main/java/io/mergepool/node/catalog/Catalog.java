@@ -75,6 +75,14 @@ public final class Catalog implements AutoCloseable {
         this.versionRecord = new CatalogVersionRecord(this.store, groupName);
     }
 
+    String getGroupName() {
+        return groupName;
+    }
+
+    String getKey() {
+        return key;
+    }
+
     /** Returns the latest version that this node has seen. */
     public CatalogSnapshot getSnapshot() {
         return snapshot;

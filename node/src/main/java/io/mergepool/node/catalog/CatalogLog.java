@@ -15,6 +15,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Reads and edits the tenant catalogs in the group's log, and keeps them in the {@link CatalogSnapshot}. Thread-safe. */
 public final class CatalogLog {
+    final CatalogMismatches mismatches;
+
     private final Catalog catalog;
     private final ShardHost host;
     private final ProducerPool producers = new ProducerPool();
@@ -23,6 +25,7 @@ public final class CatalogLog {
         this.catalog = catalog;
         this.host = host;
         TenantCatalogs replicas = host.getCatalogs();
+        mismatches = new CatalogMismatches(catalog, replicas);
         replicas.addChangeListener(
                 streamIndex -> catalog.setStreamCatalog(streamIndex, replicas.getCatalog(streamIndex)));
     }
@@ -32,8 +35,13 @@ public final class CatalogLog {
         return host.getCatalogs().readCatalog(streamIndex).thenApply(_ -> catalog.getSnapshot());
     }
 
+    /** Like {@link #refreshStream} for the tenant's home stream. Fails with CORRUPT_DATA if that has lost the tenant. */
     public CompletableFuture<CatalogSnapshot> refreshTenant(String tenantName) {
-        return refreshStream(catalog.getSnapshot().getHomeStream(tenantName));
+        CatalogSnapshot previous = catalog.getSnapshot();
+        return refreshStream(previous.getHomeStream(tenantName)).thenApply(current -> {
+            previous.findTenant(tenantName).ifPresent(mismatches::checkTenantIsInLog);
+            return current;
+        });
     }
 
     /** Blocks for {@link #refreshTenant}. */

@@ -23,6 +23,11 @@ final class TenantRemovals {
                 .setCatalogVersion(catalog.getVersion() + 1));
     }
 
+    static boolean hasRemoval(GroupCatalog catalog, String tenantName) {
+        return catalog.getTenantRemovalsList().stream()
+                .anyMatch(removal -> removal.getNameHash() == hashName(tenantName));
+    }
+
     /** Throws FENCED if a tenant with {@code tenantName} may have been removed after {@code catalogVersion}. */
     static void checkNotRemovedSince(GroupCatalog catalog, String tenantName, long catalogVersion) {
         List<Long> laterHashes = catalog.getTenantRemovalsList().stream()

@@ -65,8 +65,12 @@ public final class Tenants {
                                         .thenApply(credential -> credential.isPresent() && match.complete(credential)))
                                 .toList())
                 .thenApply(_ -> match.getNow(Optional.empty()));
-        return Futures.awaitResult(
+        Optional<TenantCredential> result = Futures.awaitResult(
                 match.applyToEither(allStreams, credential -> credential), "read the tenant catalogs");
+        if (result.isEmpty()) {
+            log.mismatches.checkUnknownToken(snapshot, tokenHash);
+        }
+        return result;
     }
 
     private static Optional<String> findUnloggedTenant(CatalogSnapshot snapshot, ByteString tokenHash) {
