@@ -9,6 +9,6 @@
 **Fix:** It is a `DECIMAL` if a `DOUBLE` would lose its digits, if it is cast to or compared with an exact type, or in the arithmetic that `VALUES` or
 `SET` assigns to an exact column. Making it one everywhere would change the type of `a * 1e0 / b`, and make that fail for a zero divisor.
 
-**Limit:** `x * 1E+2` in a select list is still a `DOUBLE`, also in `INSERT ... SELECT`.
+**Later:** That left `x * 1E+2` in a select list a `DOUBLE`, and [lost data](exponent-literal-rounds-stored-decimals.md). Such a literal is now always exact.
 
 **Test:** `DecimalDigitsTest.exponentLiteralKeepsDigits`.

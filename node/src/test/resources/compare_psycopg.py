@@ -1,5 +1,6 @@
 """Arguments: the URIs of a node and of PostgreSQL, and a seed. Fails unless psycopg 2 and 3 get the same answers from both."""
 
+import datetime
 import math
 import random
 import sys
@@ -60,6 +61,18 @@ def bind_both_formats(uri, generator):
         return answers
 
 
+def bind_intervals(uri, generator):
+    answers = []
+    with psycopg.connect(uri) as connection:
+        connection.execute("SET timezone = 'UTC'")
+        for _ in range(100):
+            interval = datetime.timedelta(microseconds=generator.randint(-99, 99) * 7 ** generator.randint(0, 15))
+            expression = generator.choice(["sold_at - {}", "{} + sold_at", "sold_at + {}::interval * 2"])
+            query = f"SELECT {expression.format(generator.choice(['%t', '%b']))} FROM items ORDER BY k"
+            answers.append((query, interval, connection.execute(query, [interval]).fetchall()))
+    return answers
+
+
 def declare_unused_parameters(uri, generator):
     with psycopg.connect(uri) as connection:
         values = [str(generator.randrange(100)).encode() for _ in range(3)]
@@ -68,7 +81,7 @@ def declare_unused_parameters(uri, generator):
 
 
 node_uri, reference_uri, seed = sys.argv[1:]
-for scenario in write_values_back, run_prepared_queries, bind_both_formats, declare_unused_parameters:
+for scenario in write_values_back, run_prepared_queries, bind_both_formats, bind_intervals, declare_unused_parameters:
     actual_answers, expected_answers = (scenario(uri, random.Random(seed)) for uri in (node_uri, reference_uri))
     for actual, expected in zip(actual_answers, expected_answers, strict=True):
         assert actual == expected, f"{scenario.__name__}: {expected=} {actual=}"

@@ -52,6 +52,8 @@ class ExactValuesTest {
             SELECT sum((SELECT u.id FROM t u WHERE u.id >= t.id)) FILTER (WHERE id = 4) FROM t => 4
             SELECT DISTINCT sum((SELECT 6 / (t.id - 1))) FILTER (WHERE id > 1) OVER () FROM t => 11
             SELECT TIMESTAMP '2026-12-31 23:59:59.9999996', TIMESTAMP '2026-01-01 00:00:00.0000014' => 2027-01-01T00:00|2026-01-01T00:00:00.000001
+            SELECT timestampdiff(MONTH, '2024-01-31 10:00', '2024-03-01 09:00'), timestampdiff(YEAR, '2020-02-29 10:00', '2021-03-01 09:00') => 1|1
+            SELECT timestampdiff(MONTH, '2024-03-01 09:00', '2024-01-31 10:00'), timestampdiff(MONTH, '2024-01-01 10:00', '2024-02-01 09:00') => -1|0
             SELECT a.id, b.id FROM t a JOIN t b ON a.amount = b.whole => 3|3
             SELECT amount = whole, amount IS DISTINCT FROM whole, whole NOT IN (SELECT amount FROM t) FROM t WHERE id > 1 ORDER BY id => false|true|null;true|false|false;null|true|null
             """)

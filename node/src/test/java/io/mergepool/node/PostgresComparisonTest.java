@@ -10,6 +10,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.Date;
 import java.sql.DriverManager;
 import java.sql.JDBCType;
 import java.sql.PreparedStatement;
@@ -18,13 +19,18 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Timestamp;
 import java.sql.Types;
+import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Calendar;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TimeZone;
 import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -89,7 +95,8 @@ final class PostgresComparisonTest {
         updateBoth("CREATE TABLE numbers (" + NumericExpressions.COLUMNS + ")");
         updateBoth("INSERT INTO numbers VALUES " + String.join(", ", rows));
         updateBoth("CREATE TABLE items (k INT PRIMARY KEY, price NUMERIC(12, 2), quantity INT, sold_at TIMESTAMPTZ)");
-        updateBoth("INSERT INTO items VALUES (1, 19.99, NULL, '2026-01-15'), (2, 0.01, 100000, '2026-01-16')");
+        updateBoth(
+                "INSERT INTO items VALUES (1, 19.99, NULL, '2026-01-15 00:00+00'), (2, 0.01, 100000, '2026-01-16 00:00+00')");
     }
 
     private static <T extends AutoCloseable> T addResource(T resource) {
@@ -268,6 +275,53 @@ final class PostgresComparisonTest {
             updateBoth(sql);
             String query = "SELECT p FROM stored ORDER BY k";
             compareAnswers(sql, runQuery(node, query), runQuery(reference, query));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"America/New_York", "Europe/Berlin"})
+    void dateParameterSelectsSameRowsInEveryZone(String zone) throws SQLException {
+        updateBoth("DROP TABLE IF EXISTS dues; CREATE TABLE dues (k INT PRIMARY KEY, d DATE, t TIMESTAMPTZ)");
+        updateBoth("""
+                INSERT INTO dues VALUES (1, '2024-02-29', '2024-02-29 23:30+00'), (2, '2024-03-01', '2024-03-01 02:00+00'),
+                (3, '2024-03-02', '2024-03-02 02:00+00'), (4, '2024-03-01', '2024-03-01 23:30+00')""");
+        try (Statement statement = reference.createStatement()) {
+            statement.execute("SET timezone = '" + zone + "'");
+        }
+        for (String condition : List.of(
+                "d = ?",
+                "t >= ?",
+                "t - INTERVAL '1 day' < ?",
+                "t - ? < INTERVAL '0 days'",
+                "date_trunc('month', d) = ?",
+                "d + INTERVAL '1 day' = ?",
+                "d + INTERVAL '1 day' < ?",
+                "d + INTERVAL '1 hour' > ?",
+                "d + INTERVAL '1 day' IN (?, '2000-01-01')",
+                "? IN (SELECT d + INTERVAL '1 day' FROM dues u WHERE u.k = dues.k)",
+                "k IN (SELECT k FROM (SELECT k, max(date_trunc('month', d)) AS m FROM dues GROUP BY k) u WHERE m = ?)",
+                "(SELECT u.d + INTERVAL '1 day' FROM dues u WHERE u.k = dues.k) = ?")) {
+            compareDateConditions(zone, condition, condition);
+        }
+        compareDateConditions(zone, "t < ? + INTERVAL '1 day'", "t < ?::date + INTERVAL '1 day'");
+        compareDateConditions(zone, "d < ? + INTERVAL '1 day'", "d < ?::date + INTERVAL '1 day'");
+        compareDateConditions(zone, "date_diff('day', d, ?) = 0", "d = ?");
+    }
+
+    private void compareDateConditions(String zone, String condition, String referenceCondition) throws SQLException {
+        String sql = "SELECT k FROM dues WHERE %s ORDER BY k";
+        Calendar calendar = Calendar.getInstance(TimeZone.getTimeZone(zone), Locale.ROOT);
+        Date date = new Date(LocalDate.of(2024, 3, 1)
+                .atStartOfDay(ZoneId.of(zone))
+                .toInstant()
+                .toEpochMilli());
+        try (PreparedStatement query = node.prepareStatement(sql.formatted(condition));
+                PreparedStatement referenceQuery = reference.prepareStatement(sql.formatted(referenceCondition))) {
+            query.setDate(1, date, calendar);
+            referenceQuery.setDate(1, date, calendar);
+            Answer expected = readAnswer(referenceQuery);
+            assertThat(expected.error()).as(referenceCondition).isNull();
+            compareAnswers(condition, readAnswer(query), expected);
         }
     }
 

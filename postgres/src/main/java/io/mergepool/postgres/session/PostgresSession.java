@@ -18,7 +18,10 @@ import io.mergepool.query.Session;
 import io.mergepool.query.TenantAccess;
 import io.mergepool.query.value.SqlErrors;
 import io.mergepool.query.value.SqlValues;
+import io.mergepool.sql.bind.DateWithOffset;
 import io.mergepool.sql.bind.PostgresType;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -40,7 +43,8 @@ public final class PostgresSession implements AutoCloseable {
     private static final int MAX_PARAMETER_COUNT = 65_535;
 
     /** How pgjdbc sends a java.sql.Date, for which it declares no type. */
-    private static final Pattern DATE_WITH_OFFSET = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d) [+-]\\d\\d(:\\d\\d){0,2}");
+    private static final Pattern DATE_WITH_OFFSET =
+            Pattern.compile("(\\d{4}-\\d\\d-\\d\\d) ([+-]\\d\\d(?::\\d\\d){0,2})");
 
     private final TenantAccess access;
     private final MessageWriter writer;
@@ -272,7 +276,10 @@ public final class PostgresSession implements AutoCloseable {
         if (date.matches()) {
             PostgresType type = resolveParameterType(statement, index);
             if (type == PostgresType.DATE || type == PostgresType.TIMESTAMPTZ) {
-                return TextValues.parseValue(type, text.replace(" ", " 00:00:00"));
+                Object value = TextValues.parseValue(type, text.replace(" ", " 00:00:00"));
+                return value instanceof Instant midnight && statement.parameterTypes.get(index) == PostgresType.UNKNOWN
+                        ? DateWithOffset.fromMidnight(midnight, ZoneOffset.of(date.group(2)))
+                        : value;
             }
         }
         return TextValues.parseValue(statement.parameterTypes.get(index), text);

@@ -56,6 +56,8 @@ public final class BinaryValues {
                 Casts.castValue(
                         EPOCH.plus(checkFinite(input.getLong(), Long.MAX_VALUE), ChronoUnit.MICROS),
                         ColumnType.TIMESTAMP);
+            case INTERVAL ->
+                input.getLong() + " microseconds " + input.getInt() + " days " + input.getInt() + " months";
             case UUID -> new UUID(input.getLong(), input.getLong()).toString();
             default -> TextValues.decodeText(bytes, 0, bytes.length);
         };

@@ -4,10 +4,10 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Enums;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.vector.Values;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
-import java.time.temporal.ChronoUnit;
 import java.time.temporal.IsoFields;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -123,10 +123,18 @@ public enum TimeField {
 
     long countWholeUnits(Instant start, Instant end) {
         if (monthCount > 0) {
-            return ChronoUnit.MONTHS.between(start.atOffset(ZoneOffset.UTC), end.atOffset(ZoneOffset.UTC)) / monthCount;
+            long months = MONTH.countBoundaries(start, end);
+            int order = getTimeInMonth(end).compareTo(getTimeInMonth(start));
+            boolean isLastMonthPartial = Integer.signum(order) == -Long.signum(months);
+            return (isLastMonthPartial ? months - Long.signum(months) : months) / monthCount;
         }
         return subtractLongs(Values.toLong(ColumnType.TIMESTAMP, end), Values.toLong(ColumnType.TIMESTAMP, start))
                 / microCount;
+    }
+
+    private static Duration getTimeInMonth(Instant time) {
+        LocalDate firstDay = LocalDate.ofInstant(time, ZoneOffset.UTC).withDayOfMonth(1);
+        return Duration.between(firstDay.atStartOfDay().toInstant(ZoneOffset.UTC), time);
     }
 
     /** Returns the number of the unit that contains a timestamp. Consecutive units have consecutive numbers. */

@@ -55,6 +55,12 @@ final class Aggregation {
                     .toList();
         }
 
+        ColumnReference createResultColumn(ColumnAllocator allocator) {
+            return argument != null && argument.type().equals(type)
+                    ? allocator.createColumn(argument)
+                    : allocator.createColumn(type);
+        }
+
         AggregateCall toCall(Function<Expression, ColumnReference> columnSource) {
             return new AggregateCall(
                     kind,
@@ -85,7 +91,7 @@ final class Aggregation {
 
     ColumnReference addAggregate(BoundAggregate aggregate, ColumnAllocator allocator) {
         ColumnReference result =
-                resultsByAggregate.computeIfAbsent(aggregate, _ -> allocator.createColumn(aggregate.type()));
+                resultsByAggregate.computeIfAbsent(aggregate, _ -> aggregate.createResultColumn(allocator));
         resultIds.set(result.index());
         return result;
     }

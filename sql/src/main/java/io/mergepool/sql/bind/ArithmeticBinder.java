@@ -12,6 +12,7 @@ import io.mergepool.query.expression.TimeField;
 import io.mergepool.query.value.Casts;
 import io.mergepool.sql.relation.Calls;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -44,6 +45,17 @@ final class ArithmeticBinder {
             return parameter;
         }
         boolean isAdditive = operation == ScalarFunction.ADD || operation == ScalarFunction.SUBTRACT;
+        if (isAdditive && left instanceof Operand.Untyped(DateWithOffset date, int parameterIndex, boolean _)) {
+            if (right instanceof Operand.Interval
+                    && bindTimeArithmetic(operation, date.toUtcTime(), right) instanceof Operand.Typed(Constant sum)
+                    && sum.value() instanceof Instant time) {
+                return new Operand.Untyped(new DateWithOffset(time, date.offset()), parameterIndex);
+            }
+            return bindTimeArithmetic(
+                    operation,
+                    right instanceof Operand.Typed(Expression time) ? resolveDate(left, time) : date.toLocalTime(),
+                    right);
+        }
         if (isAdditive && isTime(left)) {
             return bindTimeArithmetic(operation, coercions.resolveOperand(left), right);
         } else if (operation == ScalarFunction.ADD && isTime(right)) {
@@ -122,7 +134,7 @@ final class ArithmeticBinder {
     private Operand bindTimeArithmetic(ScalarFunction operation, Expression time, Operand operand) {
         boolean isSubtraction = operation == ScalarFunction.SUBTRACT;
         Operand other = operand instanceof Operand.Untyped untyped
-                ? resolveBesideTime(untyped, time.type(), isSubtraction && !context.isOffset(untyped))
+                ? resolveBesideTime(untyped, time, isSubtraction && !context.isOffset(untyped))
                 : operand;
         if (other instanceof Operand.Interval interval) {
             return Operand.of(Calls.createCast(shiftTime(time, interval, isSubtraction), ColumnType.TIMESTAMP));
@@ -149,7 +161,11 @@ final class ArithmeticBinder {
     }
 
     /** An untyped operand beside a time is another time, an interval or a number of days, as its text suggests. */
-    private Operand resolveBesideTime(Operand.Untyped untyped, ColumnType timeType, boolean isNullATime) {
+    private Operand resolveBesideTime(Operand.Untyped untyped, Expression time, boolean isNullATime) {
+        ColumnType timeType = time.type();
+        if (untyped.value() instanceof DateWithOffset) {
+            return Operand.of(resolveDate(untyped, time));
+        }
         if (untyped.value() instanceof String text && Longs.tryParse(text.strip()) == null) {
             return DATE_PREFIX.matcher(text).lookingAt()
                     ? Operand.of(coercions.castTo(untyped, timeType))
@@ -159,6 +175,11 @@ final class ArithmeticBinder {
             return isNullATime ? Operand.of(coercions.castTo(untyped, timeType)) : Intervals.requireInterval(untyped);
         }
         return Operand.of(coercions.resolveOperand(untyped, ColumnType.BIGINT, Coercions.Usage.ASSIGNMENT));
+    }
+
+    /** Resolves a {@link DateWithOffset} that is combined with {@code time}. */
+    private Expression resolveDate(Operand date, Expression time) {
+        return coercions.castTo(coercions.dropOffsetBeside(date, List.of(time)), ColumnType.TIMESTAMP);
     }
 
     private static boolean isTime(Operand operand) {

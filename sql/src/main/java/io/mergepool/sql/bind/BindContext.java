@@ -44,7 +44,7 @@ final class BindContext {
     final ParsedStatement statement;
     final Catalog catalog;
     final ColumnAllocator allocator = new ColumnAllocator();
-    final Coercions coercions = new Coercions();
+    final Coercions coercions = new Coercions(allocator);
     final Subqueries subqueries = new Subqueries(allocator);
     final ErrorDeferrer errorDeferrer = new ErrorDeferrer(allocator);
 
@@ -103,9 +103,12 @@ final class BindContext {
 
     Operand getParameter(int index) {
         hasReadParameter = true;
-        return parameters[index] instanceof DeclaredParameter declared
-                ? bindDeclaredParameter(declared, index)
-                : bindLiteralParameter(parameters[index], index);
+        return switch (parameters[index]) {
+            case DeclaredParameter declared -> bindDeclaredParameter(declared, index);
+            case IntervalParameter interval -> Intervals.requireInterval(new Operand.Untyped(interval.text(), index));
+            case DateWithOffset date -> new Operand.Untyped(date, index);
+            case null, default -> bindLiteralParameter(parameters[index], index);
+        };
     }
 
     private Operand bindDeclaredParameter(DeclaredParameter parameter, int index) {

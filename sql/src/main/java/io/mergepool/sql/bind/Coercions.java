@@ -16,6 +16,7 @@ import io.mergepool.query.value.Casts;
 import io.mergepool.query.value.SqlErrors;
 import io.mergepool.query.value.SqlValues;
 import io.mergepool.sql.relation.Calls;
+import io.mergepool.sql.relation.ColumnAllocator;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
@@ -31,6 +32,11 @@ final class Coercions {
     private final Map<Integer, ColumnType> parameterTypes = new HashMap<>();
     private final Map<Integer, Integer> leftIndexesByRightIndex = new HashMap<>();
     private final WideNumbers wideNumbers = new WideNumbers();
+    private final ColumnAllocator allocator;
+
+    Coercions(ColumnAllocator allocator) {
+        this.allocator = allocator;
+    }
 
     /** How an untyped operand relates to the type beside it. */
     enum Usage {
@@ -90,6 +96,8 @@ final class Coercions {
     Expression resolveOperand(Operand operand, ColumnType type, Usage usage) {
         return switch (operand) {
             case Operand.Typed typed -> typed.expression();
+            case Operand.Untyped(DateWithOffset date, int _, boolean _) ->
+                type.equals(ColumnType.TIMESTAMP) ? date.toLocalTime() : date.toUtcTime();
             case Operand.Untyped(BigDecimal number, int _, boolean _)
             when type.kind() == TypeKind.VARCHAR -> wideNumbers.convertNumber(number);
             case Operand.Untyped untyped
@@ -184,6 +192,14 @@ final class Coercions {
         return TypeRules.createLiteral(SqlValues.isOversized(decimal) ? number : decimal);
     }
 
+    /** Returns a {@link DateWithOffset} without its offset if none of {@code others} is an instant, and else {@code operand}. */
+    Operand dropOffsetBeside(Operand operand, List<Expression> others) {
+        return operand instanceof Operand.Untyped(DateWithOffset date, int _, boolean _)
+                        && others.stream().allMatch(allocator::isZoneless)
+                ? Operand.of(date.toUtcTime())
+                : operand;
+    }
+
     /** Resolves each untyped operand by the common type of the others, or by {@code defaultType} if all are untyped. */
     List<Expression> resolveTogether(List<Operand> operands, ColumnType defaultType, Usage usage, String description) {
         List<Expression> expressions = new ArrayList<>(operands.size());
@@ -191,6 +207,7 @@ final class Coercions {
         for (Operand operand : operands) {
             if (operand instanceof Operand.Untyped untyped) {
                 type = untyped.isFloat() ? ColumnType.DOUBLE : type;
+                type = untyped.value() instanceof DateWithOffset ? ColumnType.TIMESTAMP : type;
             } else {
                 expressions.add(resolveOperand(operand));
             }
@@ -200,9 +217,10 @@ final class Coercions {
                 operands.forEach(this::checkNotOversized);
             }
             type = expressions.isEmpty() ? type : TypeRules.getCommonType(expressions, description);
-            expressions.clear();
+            List<Expression> typedExpressions = expressions;
+            expressions = new ArrayList<>(operands.size());
             for (Operand operand : operands) {
-                expressions.add(resolveOperand(operand, type, usage));
+                expressions.add(resolveOperand(dropOffsetBeside(operand, typedExpressions), type, usage));
             }
         }
         if (usage != Usage.COMPARISON || expressions.stream().noneMatch(WideNumbers::isHeldByDouble)) {
@@ -265,7 +283,7 @@ final class Coercions {
     }
 
     Expression requireTime(Operand operand, String description) {
-        Expression expression = resolveOperand(operand, ColumnType.TIMESTAMP, Usage.TERM);
+        Expression expression = resolveOperand(dropOffsetBeside(operand, List.of()), ColumnType.TIMESTAMP, Usage.TERM);
         if (!Casts.isTemporal(expression.type())) {
             throw createTypeError(description, "DATE or TIMESTAMP", expression);
         }

@@ -167,8 +167,10 @@ final class ComparisonBinder {
             return constant.value() == null ? null : constant;
         }
         Expression probe = new ColumnReference(Integer.MAX_VALUE, type);
-        Expression equality =
-                Simplifier.simplifyExpression(bindComparison(ScalarFunction.EQUAL, Operand.of(probe), candidate));
+        Expression equality = Simplifier.simplifyExpression(bindComparison(
+                ScalarFunction.EQUAL,
+                Operand.of(probe),
+                context.coercions.dropOffsetBeside(candidate, List.of(context.coercions.resolveOperand(operand)))));
         List<Expression> sides = Calls.findArguments(equality, ScalarFunction.EQUAL);
         return !sides.isEmpty() && sides.getFirst().equals(probe) && sides.getLast() instanceof Constant constant
                 ? constant

@@ -179,7 +179,9 @@ final class ExpressionBinder {
     }
 
     private Operand bindInterval(Operand amount, @Nullable TimeField unit) {
-        if (unit == null) {
+        if (unit == null && amount instanceof Operand.Interval) {
+            return amount;
+        } else if (unit == null) {
             return Intervals.parseInterval((String)
                     context.requireConstant(amount, ColumnType.VARCHAR, "1 day", "An INTERVAL without a unit"));
         }
@@ -353,7 +355,10 @@ final class ExpressionBinder {
         BoundTable table = toTable(bindSubquery(syntax.query()).resolveBeside(elements, context), elements.size());
         List<Expression> operands = IntStream.range(0, elements.size())
                 .mapToObj(index -> coercions.resolveOperand(
-                        elements.get(index), table.columns().get(index).type(), Coercions.Usage.COMPARISON))
+                        coercions.dropOffsetBeside(
+                                elements.get(index), List.of(table.columns().get(index))),
+                        table.columns().get(index).type(),
+                        Coercions.Usage.COMPARISON))
                 .toList();
         Expression condition = new ComparisonBinder(context)
                 .bindRowComparison(syntax.comparison(), Operand.ofAll(operands), Operand.ofAll(table.columns()));

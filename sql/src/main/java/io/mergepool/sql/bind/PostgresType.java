@@ -27,6 +27,7 @@ public enum PostgresType {
     DATE(1082, 4, "date"),
     TIMESTAMP(1114, 8, "timestamp without time zone"),
     TIMESTAMPTZ(1184, 8, "timestamp with time zone"),
+    INTERVAL(1186, 16, "interval"),
     NUMERIC(1700, -1, "numeric"),
     UUID(2950, 16, "uuid");
 
@@ -78,6 +79,7 @@ public enum PostgresType {
             case NUMERIC -> new DeclaredParameter(TypeKind.DECIMAL, value);
             case DATE -> new DeclaredParameter(TypeKind.DATE, value);
             case TIMESTAMP, TIMESTAMPTZ -> new DeclaredParameter(TypeKind.TIMESTAMP, value);
+            case INTERVAL -> new IntervalParameter((String) value);
             default -> value;
         };
     }

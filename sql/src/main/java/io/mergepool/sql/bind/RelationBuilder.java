@@ -123,7 +123,7 @@ final class RelationBuilder {
 
     /** Adds a column for {@code expression}, which has no subquery and reads no column added since getRelation. */
     ColumnReference addColumn(Expression expression) {
-        ColumnReference column = context.allocator.createColumn(expression.type());
+        ColumnReference column = context.allocator.createColumn(expression);
         pendingColumns.put(column, expression);
         return column;
     }

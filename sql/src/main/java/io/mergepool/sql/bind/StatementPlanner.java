@@ -52,15 +52,16 @@ public final class StatementPlanner {
     /**
      * Binds a statement to find the types of its parameters and its result.
      *
-     * @param parameters null if they are not bound yet. A row with a {@link DeclaredParameter} also counts as unbound, and
+     * @param parameters null if they are not bound yet. A row with a {@link DeclaredParameter} or {@link IntervalParameter} also counts as unbound, and
      *     gives only types
      */
     public static Description describeStatement(
             ParsedStatement statement, Catalog catalog, @Nullable Object @Nullable [] parameters) {
         // A constant that is computed from now() may fail for any other time.
         Instant startTime = Instant.now().truncatedTo(ChronoUnit.MICROS);
-        boolean isBound =
-                parameters != null && Arrays.stream(parameters).noneMatch(DeclaredParameter.class::isInstance);
+        boolean isBound = parameters != null
+                && Arrays.stream(parameters)
+                        .noneMatch(value -> value instanceof DeclaredParameter || value instanceof IntervalParameter);
         if (isBound || statement.parameterCount() == 0) {
             return describeStatement(
                     new BindContext(statement, catalog, startTime, parameters != null),

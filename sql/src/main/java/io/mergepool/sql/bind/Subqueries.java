@@ -2,7 +2,6 @@ package io.mergepool.sql.bind;
 
 import static java.util.Objects.requireNonNull;
 
-import io.mergepool.format.ColumnType;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.ColumnReference;
 import io.mergepool.query.expression.Expressions;
@@ -58,8 +57,8 @@ final class Subqueries {
     }
 
     ColumnReference addSubquery(Subquery subquery) {
-        ColumnReference placeholder = allocator.createColumn(
-                subquery instanceof Scalar scalar ? scalar.value().type() : ColumnType.BOOLEAN);
+        ColumnReference placeholder =
+                allocator.createColumn(subquery instanceof Scalar scalar ? scalar.value() : Expression.TRUE);
         subqueriesByPlaceholder.put(placeholder, subquery);
         return placeholder;
     }

@@ -52,7 +52,15 @@ final class Windows {
     private record Ordering(List<ColumnReference> partitionColumns, List<SortKey> sortKeys) {}
 
     ColumnReference addWindow(BoundWindow window, ColumnAllocator allocator) {
-        return resultsByWindow.computeIfAbsent(window, _ -> allocator.createColumn(window.type()));
+        return resultsByWindow.computeIfAbsent(window, _ -> {
+            if (window.aggregate() != null) {
+                return window.aggregate().createResultColumn(allocator);
+            }
+            // Only lag, first_value and the like have the type TIMESTAMP.
+            return window.type().equals(ColumnType.TIMESTAMP)
+                    ? allocator.createColumn(window.arguments().getFirst())
+                    : allocator.createColumn(window.type());
+        });
     }
 
     boolean computesAny(BitSet columnIds) {
