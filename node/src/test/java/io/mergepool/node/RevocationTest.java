@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.client.TenantChanges;
 import io.mergepool.common.ErrorCode;
-import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.Secrets;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryUse;
@@ -64,7 +63,9 @@ class RevocationTest {
         token = group.createTenant("shop");
         client = group.connect(node, token);
         client.execute("CREATE TABLE t (k INT PRIMARY KEY, body VARCHAR)");
-        client.execute(IntStream.range(0, 2000).mapToObj(key -> "(" + key + ")").collect(Collectors.joining(",", "INSERT INTO t (k) VALUES ", "")));
+        client.execute(IntStream.range(0, 2000)
+                .mapToObj(key -> "(" + key + ")")
+                .collect(Collectors.joining(",", "INSERT INTO t (k) VALUES ", "")));
     }
 
     private void rotateToken() {
@@ -84,7 +85,8 @@ class RevocationTest {
     /** An owner that has taken its snapshots checks the token no more. */
     private void rotateTokenDuringQuery() {
         try {
-            waitUntil(() -> listQueries(group.getAdmin()).getQueriesList().stream().anyMatch(query -> query.getCpuMillis() > 500));
+            waitUntil(() -> listQueries(group.getAdmin()).getQueriesList().stream()
+                    .anyMatch(query -> query.getCpuMillis() > 500));
         } catch (InterruptedException error) {
             throw new AssertionError(error);
         }
@@ -94,7 +96,8 @@ class RevocationTest {
     @ParameterizedTest
     @ValueSource(strings = {"", "INSERT INTO t (k) "})
     void endsStatementThatHasNoRowYet(String prefix) {
-        CompletableFuture<Void> rotation = CompletableFuture.runAsync(this::rotateTokenDuringQuery, Thread::startVirtualThread);
+        CompletableFuture<Void> rotation =
+                CompletableFuture.runAsync(this::rotateTokenDuringQuery, Thread::startVirtualThread);
 
         assertFails(ErrorCode.UNAUTHENTICATED, () -> client.queryRows(prefix + ENDLESS_QUERY));
         rotation.join();
@@ -105,10 +108,13 @@ class RevocationTest {
         String url = "jdbc:postgresql://127.0.0.1:" + node.getPostgresPort() + "/mergepool";
         try (Connection busy = DriverManager.getConnection(url, "any", token);
                 Connection _ = DriverManager.getConnection(url, "any", token)) {
-            CompletableFuture<Void> rotation = CompletableFuture.runAsync(this::rotateTokenDuringQuery, Thread::startVirtualThread);
+            CompletableFuture<Void> rotation =
+                    CompletableFuture.runAsync(this::rotateTokenDuringQuery, Thread::startVirtualThread);
 
             assertThatThrownBy(() -> busy.createStatement().execute(ENDLESS_QUERY))
-                    .isInstanceOfSatisfying(SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("28P01"));
+                    .isInstanceOfSatisfying(
+                            SQLException.class,
+                            error -> assertThat(error.getSQLState()).isEqualTo("28P01"));
             rotation.join();
             waitUntil(() -> memory.getReservedBytes(MemoryUse.INGEST) == 0);
         }
@@ -129,11 +135,15 @@ class RevocationTest {
     /** The owner refuses the first attempt, after which the coordinator has the catalog version that the owner accepts. */
     @Test
     void secondAttemptReadsNoLaterRow() {
-        group.connect(owner, token).execute("CREATE TABLE notes (k INT PRIMARY KEY, body VARCHAR) WITH (shard_count = 1)");
+        group.connect(owner, token)
+                .execute("CREATE TABLE notes (k INT PRIMARY KEY, body VARCHAR) WITH (shard_count = 1)");
         var _ = node.getCatalogLog().readTenant("shop");
-        owner.getCatalogLog().commitEdit(
-                owner.getCatalog().getSnapshot().findTenant("shop").orElseThrow(),
-                CatalogEdit.newBuilder().setSetToken(CatalogEdit.SetToken.newBuilder().setTokenHash(Secrets.hashToken("rotated"))));
+        owner.getCatalogLog()
+                .commitEdit(
+                        owner.getCatalog().getSnapshot().findTenant("shop").orElseThrow(),
+                        CatalogEdit.newBuilder()
+                                .setSetToken(
+                                        CatalogEdit.SetToken.newBuilder().setTokenHash(Secrets.hashToken("rotated"))));
         group.connect(owner, "rotated").execute("INSERT INTO notes VALUES (1, 'secret')");
 
         assertFails(ErrorCode.UNAUTHENTICATED, () -> client.queryRows("SELECT CAST(max(body) AS INT) FROM notes"));
@@ -144,12 +154,20 @@ class RevocationTest {
         CompletableFuture<QueryList> successorList = new CompletableFuture<>();
         group.runBeforeNextStatementRecord(() -> {
             MergepoolClient admin = group.getAdmin();
-            long policyVersion = admin.callAdmin(AdminServiceGrpc.getListTenantsMethod(), Empty.getDefaultInstance()).getTenants(0).getVersion();
-            admin.callAdmin(AdminServiceGrpc.getDeleteTenantMethod(), TenantDeletion.newBuilder().setTenantName("shop").setPolicyVersion(policyVersion).build());
+            long policyVersion = admin.callAdmin(AdminServiceGrpc.getListTenantsMethod(), Empty.getDefaultInstance())
+                    .getTenants(0)
+                    .getVersion();
+            admin.callAdmin(
+                    AdminServiceGrpc.getDeleteTenantMethod(),
+                    TenantDeletion.newBuilder()
+                            .setTenantName("shop")
+                            .setPolicyVersion(policyVersion)
+                            .build());
             successorList.complete(listQueries(group.connect(node, group.createTenant("shop"))));
         });
 
-        assertFails(ErrorCode.UNAUTHENTICATED, () -> client.executeWithId("p", 1, "INSERT INTO t VALUES (1, 'secret')"));
+        assertFails(
+                ErrorCode.UNAUTHENTICATED, () -> client.executeWithId("p", 1, "INSERT INTO t VALUES (1, 'secret')"));
 
         assertThat(successorList.join().getQueriesList()).isEmpty();
     }

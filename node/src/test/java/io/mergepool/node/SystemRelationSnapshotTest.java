@@ -59,9 +59,12 @@ class SystemRelationSnapshotTest {
     /** The registry never has a number before the table has it. The long list delays the snapshot after the lookup of the names. */
     @Test
     void tablesAreReadAtVersionOfSystemRelation() {
-        String slowCondition = IntStream.range(0, 20_000).mapToObj(value -> "-1 - " + value).collect(Collectors.joining(", ", "r.k NOT IN (", ")"));
+        String slowCondition = IntStream.range(0, 20_000)
+                .mapToObj(value -> "-1 - " + value)
+                .collect(Collectors.joining(", ", "r.k NOT IN (", ")"));
         verifyNoRowDuringRenames(
-                "SELECT r.k FROM information_schema.tables t, registry r WHERE r.k > CASE WHEN t.table_name = 'registry' THEN 1000 ELSE CAST(substring(t.table_name, 2) AS INT) END AND " + slowCondition,
+                "SELECT r.k FROM information_schema.tables t, registry r WHERE r.k > CASE WHEN t.table_name = 'registry' THEN 1000 ELSE CAST(substring(t.table_name, 2) AS INT) END AND "
+                        + slowCondition,
                 number -> client.execute("INSERT INTO registry (k) VALUES (?)", number));
     }
 }

@@ -155,6 +155,36 @@ class TenantCatalogTest {
         assertThat(script.queryRows()).containsOnlyKeys(1L, 3L);
     }
 
+    @DetectsRemoval(SafetyRule.SENDER_CONFIRMS_CATALOG_OF_REPEAT)
+    void refusesClientRepeatThatWasPlannedBeforeRename() {
+        long plannedVersion = readTenant().getVersion();
+        simulator.waitForResult(sendClientRow(1, plannedVersion));
+        commitEdit("orders", edit -> edit.getRenameTableBuilder().setNewName("archive"));
+
+        assertThatThrownBy(() -> simulator.waitForResult(sendClientRow(1, plannedVersion)))
+                .hasMessageContaining("was renamed");
+        assertThat(simulator
+                        .waitForResult(sendClientRow(1, readTenant().getVersion()))
+                        .hasRowCount())
+                .isTrue();
+    }
+
+    /** A final error would deny the rows that the lost call has stored. */
+    @Test
+    void reportsUnknownOutcomeIfTableIsRenamedBeforeResend() {
+        long plannedVersion = readTenant().getVersion();
+        SimulatedNode leader = script.owner;
+        simulator.waitForResult(sendClientRow(1, plannedVersion));
+        commitEdit("orders", edit -> edit.getRenameTableBuilder().setNewName("archive"));
+        script.owner = script.startNode("second");
+        readTenant();
+        leader.process.kill();
+
+        assertThatThrownBy(() -> simulator.waitForResult(sendClientRow(1, plannedVersion)))
+                .hasMessageContaining("was renamed")
+                .matches(error -> MergepoolException.hasCode(error, ErrorCode.UNAVAILABLE));
+    }
+
     @DetectsRemoval(SafetyRule.CATALOG_REFUSAL_WAITS_FOR_EDITS)
     void revealsNoEditBeforeItIsDurable() {
         long plannedVersion = readTenant().getVersion();
@@ -206,15 +236,23 @@ class TenantCatalogTest {
     }
 
     private CompletableFuture<CommitOutcome> sendRow(long rowId, long catalogVersion) {
+        return script.owner.host.commitRecord(
+                0, createRowRequest(rowId, catalogVersion).build(), _ -> {});
+    }
+
+    /** The record of an ingest with a client's request id has a table_name. */
+    private CompletableFuture<CommitOutcome> sendClientRow(long rowId, long catalogVersion) {
+        CommitRequest.Builder request = createRowRequest(rowId, catalogVersion);
+        request.getRecordBuilder().setTableName("orders");
+        return script.owner.host.commitRecord(0, request.build(), _ -> {});
+    }
+
+    private CommitRequest.Builder createRowRequest(long rowId, long catalogVersion) {
         CommitRequest request = script.owner.writer.createRequest(
                 Map.of(ScriptedCluster.SHARD, BatchCodec.encode(script.createUpserts(1, rowId))),
                 ScriptedCluster.createRequestId("producer", rowId));
-        return script.owner.host.commitRecord(
-                0,
-                request.toBuilder()
-                        .setCatalogPrecondition(CatalogPrecondition.newBuilder().setCatalogVersion(catalogVersion))
-                        .build(),
-                _ -> {});
+        return request.toBuilder()
+                .setCatalogPrecondition(CatalogPrecondition.newBuilder().setCatalogVersion(catalogVersion));
     }
 
     private CompletableFuture<CommitOutcome> sendEdit(String tableName, Function<CatalogEdit.Builder, ?> change) {

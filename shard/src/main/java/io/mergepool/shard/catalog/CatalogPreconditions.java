@@ -1,5 +1,6 @@
 package io.mergepool.shard.catalog;
 
+import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ErrorReason;
 import io.mergepool.common.MergepoolException;
@@ -16,23 +17,10 @@ public final class CatalogPreconditions {
     /** Throws UNAUTHENTICATED, or NOT_FOUND with the reason STALE_CATALOG, unless the request's catalog_precondition holds. */
     public static void checkPrecondition(StreamCatalog catalog, CommitRequest request) {
         CatalogPrecondition precondition = request.getCatalogPrecondition();
-        CommitRecord record = request.getRecord();
-        TenantSnapshot tenant =
-                catalog.getTenant(StreamCatalog.hashTenant(record.getTenantName(), record.getTenantId()));
-        if (!precondition.getTokenHash().isEmpty()
-                && !precondition.getTokenHash().equals(tenant.getMessage().getTokenHash())) {
-            throw new MergepoolException(
-                    ErrorCode.UNAUTHENTICATED,
-                    "The token of tenant %s was rotated, or the tenant deleted, during the call"
-                            .formatted(record.getTenantName()));
-        }
+        TenantSnapshot tenant = authenticateTenant(catalog, request);
         long plannedVersion = precondition.getCatalogVersion();
         for (TableWrite write : request.getWritesList()) {
-            TenantTable table = getTable(tenant, write.getTableId());
-            if (table.getNamesVersion() > plannedVersion) {
-                throw createStaleError("Table %s was renamed, or one of its columns was dropped or renamed"
-                        .formatted(table.getName()));
-            }
+            checkNames(getTable(tenant, write.getTableId()), plannedVersion);
         }
         for (long tableId : precondition.getPositionalTableIdsList()) {
             checkDefinition(getTable(tenant, tableId), plannedVersion);
@@ -50,6 +38,49 @@ public final class CatalogPreconditions {
     private static void checkDefinition(TenantTable table, long plannedVersion) {
         if (table.getDefinitionVersion() > plannedVersion) {
             throw createStaleError("Table %s was altered during the statement".formatted(table.getName()));
+        }
+    }
+
+    /**
+     * Returns whether {@code request} may be answered with the outcome of another call. Only a client's request id, which comes with a
+     * table_name, is used by several calls, and a bulk commit has passed its precondition with its begin record.
+     */
+    public static boolean isRepeatChecked(CommitRequest request) {
+        return request.hasCatalogPrecondition()
+                && !request.getRecord().getTableName().isEmpty()
+                && request.getWritesList().stream()
+                        .flatMap(write -> write.getBatchesList().stream())
+                        .allMatch(batch -> !batch.hasBulk() || batch.getBulk().hasBegin());
+    }
+
+    /** Throws like {@link #checkPrecondition} if the token is revoked, or the table in an ingest's identity has changed its names. */
+    public static void checkRepeat(StreamCatalog catalog, CommitRequest request) {
+        TenantSnapshot tenant = authenticateTenant(catalog, request);
+        long tableId = request.getRecord().getRequest().getTableId();
+        if (tableId != 0) {
+            checkNames(
+                    getTable(tenant, tableId), request.getCatalogPrecondition().getCatalogVersion());
+        }
+    }
+
+    private static TenantSnapshot authenticateTenant(StreamCatalog catalog, CommitRequest request) {
+        ByteString tokenHash = request.getCatalogPrecondition().getTokenHash();
+        CommitRecord record = request.getRecord();
+        TenantSnapshot tenant =
+                catalog.getTenant(StreamCatalog.hashTenant(record.getTenantName(), record.getTenantId()));
+        if (!tokenHash.isEmpty() && !tokenHash.equals(tenant.getMessage().getTokenHash())) {
+            throw new MergepoolException(
+                    ErrorCode.UNAUTHENTICATED,
+                    "The token of tenant %s was rotated, or the tenant deleted, during the call"
+                            .formatted(record.getTenantName()));
+        }
+        return tenant;
+    }
+
+    private static void checkNames(TenantTable table, long plannedVersion) {
+        if (table.getNamesVersion() > plannedVersion) {
+            throw createStaleError(
+                    "Table %s was renamed, or one of its columns was dropped or renamed".formatted(table.getName()));
         }
     }
 

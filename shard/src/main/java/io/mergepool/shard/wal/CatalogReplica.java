@@ -11,6 +11,7 @@ import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
 import io.mergepool.shard.HostContext;
+import io.mergepool.shard.catalog.CatalogPreconditions;
 import io.mergepool.shard.catalog.StreamCatalog;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -67,6 +68,14 @@ final class CatalogReplica {
         return update.handle((_, _) -> {
             throw error;
         });
+    }
+
+    /** Thread-safe. Fails unless the current catalog lets the outcome of an earlier record answer {@code request}. */
+    CompletableFuture<?> confirmRepeat(CommitRequest request) {
+        return CatalogPreconditions.isRepeatChecked(request)
+                        && SafetyRule.SENDER_CONFIRMS_CATALOG_OF_REPEAT.isEnforced()
+                ? readCatalog().thenAccept(current -> CatalogPreconditions.checkRepeat(current, request))
+                : CompletableFuture.completedFuture(null);
     }
 
     /** Thread-safe. See {@link io.mergepool.shard.catalog.TenantCatalogs#readCatalog}. */

@@ -194,7 +194,8 @@ final class CommitAdmission {
         }
         term.host.metrics.duplicateWrites.increment();
         waitingCommits.removeCommit(commit);
-        Runnable answer = () -> answerCommit(commit, LogResponse.newBuilder().setOutcome(outcome));
+        Runnable answer = () -> answerCommit(
+                commit, LogResponse.newBuilder().setOutcome(outcome).setIsRepeat(outcome.hasRowCount()));
         if (SafetyRule.REPEAT_AT_LEADER_WAITS_FOR_ORIGINAL.isEnforced()) {
             pipeline.runAfterCommit(answer);
         } else {

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Sends one commit record to its stream's leader until it is durable or refused. Repeating a call with an unknown outcome is safe
@@ -46,6 +47,7 @@ public final class CommitSender {
     private final LeaderConnection connection;
     private final LogRequest request;
     private final RetryCheck retryCheck;
+    private final Supplier<CompletableFuture<?>> repeatConfirmation;
 
     private final CompletableFuture<LogResponse> result = new CompletableFuture<>();
     /** The time of the first call, or of the last answer that the record is queued behind a statement. */
@@ -55,6 +57,17 @@ public final class CommitSender {
     private boolean hasUnknownOutcome;
 
     CommitSender(HostContext context, LeaderConnection connection, LogRequest request, RetryCheck retryCheck) {
+        this(context, connection, request, retryCheck, () -> CompletableFuture.completedFuture(null));
+    }
+
+    /** @param repeatConfirmation fails if the outcome of an earlier record does not answer this one */
+    CommitSender(
+            HostContext context,
+            LeaderConnection connection,
+            LogRequest request,
+            RetryCheck retryCheck,
+            Supplier<CompletableFuture<?>> repeatConfirmation) {
+        this.repeatConfirmation = repeatConfirmation;
         this.context = context;
         this.connection = connection;
         this.request = request;
@@ -88,8 +101,21 @@ public final class CommitSender {
                 scheduleRetry(GrpcErrors.toMergepoolException(error), Optional.empty());
             } else if (response.hasRefusal()) {
                 handleRefusal(response.getRefusal());
+            } else if (response.getIsRepeat()) {
+                confirmRepeat(response);
             } else {
                 result.complete(response);
+            }
+        });
+    }
+
+    /** After a call with an unknown outcome, the earlier record may be this one, which {@link #failCommit} takes into account. */
+    private void confirmRepeat(LogResponse response) {
+        var _ = repeatConfirmation.get().whenComplete((_, error) -> {
+            if (error == null) {
+                result.complete(response);
+            } else {
+                failCommit(GrpcErrors.toMergepoolException(error));
             }
         });
     }

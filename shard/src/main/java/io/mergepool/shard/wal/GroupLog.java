@@ -145,7 +145,8 @@ public final class GroupLog implements TenantCatalogs {
                         context,
                         getFollower(streamIndex).connection,
                         LogRequest.newBuilder().setCommit(request).build(),
-                        retryCheck)
+                        retryCheck,
+                        () -> catalog.confirmRepeat(request))
                 .sendRequest()
                 .exceptionallyCompose(error -> catalog.updateAfterRefusal(request, error))
                 .thenCompose(catalog::awaitVersion)
