@@ -58,7 +58,7 @@ final class ConnectionRegistry {
             }
             PostgresConnection replaced = largest.getLast();
             removeConnection(replaced);
-            replaced.closeWithError(error);
+            replaced.evictConnection(error);
         }
         // Clients expect a positive process id.
         long key = random.nextLong() & Long.MAX_VALUE;

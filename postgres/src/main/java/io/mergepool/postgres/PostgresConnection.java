@@ -292,12 +292,31 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter {
         cancellation.cancelRequest(SqlState.QUERY_CANCELED.createError("The client cancelled the statement"));
     }
 
+    /** A client would take {@code error} for the outcome of a running request, so that ends as a lost connection does. */
+    void evictConnection(Throwable error) {
+        channel.eventLoop().execute(() -> {
+            boolean hasRunningRequest;
+            synchronized (tasks) {
+                hasRunningRequest = isRunning;
+            }
+            if (hasRunningRequest) {
+                closeChannel();
+            } else {
+                closeWithError(error);
+            }
+        });
+    }
+
     void closeWithError(Throwable error) {
         if (!isClosing) {
-            MessageWriter writer = createNonBlockingWriter(channel);
-            writer.writeError(PostgresException.fromError(error), true);
-            writer.flushMessages();
-            closeChannel();
+            isClosing = true;
+            // A write on the event loop would overtake the responses that a request thread has queued there.
+            channel.eventLoop().execute(() -> {
+                MessageWriter writer = createNonBlockingWriter(channel);
+                writer.writeError(PostgresException.fromError(error), true);
+                writer.flushMessages();
+                closeChannel();
+            });
         }
     }
 
