@@ -21,6 +21,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [Dropping partitions, truncation and retention](partition-drops.md)
 - [Version column](version-column.md)
 - [The commit log on separate machines](commit-log-at-scale.md)
+- [Where the sale's time goes at full size](time-at-full-size.md)
 
 ## Ownership and failover
 
