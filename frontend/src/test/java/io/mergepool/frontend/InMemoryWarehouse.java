@@ -182,8 +182,7 @@ final class InMemoryWarehouse implements Warehouse {
         }
     }
 
-    @Override
-    public synchronized List<TableDefinition> listTables(String tenantName) {
+    private List<TableDefinition> listTables(String tenantName) {
         return tables.values().stream()
                 .filter(table -> table.tenantName().equals(tenantName))
                 .toList();

@@ -142,7 +142,7 @@ class StatementRecordsTest {
                 .findCredential(Secrets.hashToken(token))
                 .orElseThrow();
         List<TableRows> writes =
-                node.getWarehouse().authenticateTenant(token).getWarehouse().listTables("shop").stream()
+                node.getWarehouse().authenticateTenant(token).getWarehouse().readCatalog().listTables().stream()
                         .map(table -> new TableRows(
                                 table, new RowBatchBuilder(table.schema().getColumnTypes()).build()))
                         .toList();

@@ -24,10 +24,6 @@ public interface Warehouse extends TableChanges {
      */
     CatalogView getUnconfirmedCatalog();
 
-    default List<TableDefinition> listTables(String tenantName) {
-        return readCatalog().listTables();
-    }
-
     /** Returns the names and types that dropped and renamed columns of {@code table} had, oldest first. Does not block. */
     default List<Column> listFormerColumns(TableDefinition table) {
         return List.of();

@@ -40,11 +40,12 @@ final class AnnouncedColumns {
     }
 
     /** Omits the precision of a decimal, which can depend on the value of now() and changes no value. */
-private static long hashColumns(List<Column> columns) {
+    private static long hashColumns(List<Column> columns) {
         Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
         columns.forEach(column -> hasher.putInt(column.name().length())
                 .putUnencodedChars(column.name())
-                .putInt(column.type().kind().ordinal()).putInt(column.type().scale()));
+                .putInt(column.type().kind().getNumber())
+                .putInt(column.type().scale()));
         return hasher.hash().asLong();
     }
 }
