@@ -124,7 +124,7 @@ class SenderFenceTest {
                     public void checkRetry(Optional<ShardId> unavailableShard) {}
 
                     @Override
-                    public CompletableFuture<OptionalLong> startAttempt() {
+                    public CompletableFuture<OptionalLong> startAttempt(Runnable withdrawal) {
                         return CompletableFuture.completedFuture(OptionalLong.of(deadlineNanos));
                     }
                 });

@@ -10,6 +10,7 @@ import io.mergepool.format.key.KeyCodec;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogSnapshot;
 import io.mergepool.node.catalog.TenantCredential;
+import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.CatalogPrecondition;
 import io.mergepool.protocol.CatalogTenant;
 import io.mergepool.protocol.CommitOutcome;
@@ -23,6 +24,7 @@ import io.mergepool.protocol.ShardOperation;
 import io.mergepool.protocol.TableRead;
 import io.mergepool.protocol.TableWrite;
 import io.mergepool.query.ChangeSet;
+import io.mergepool.query.RunningStatement;
 import io.mergepool.query.Session;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.TableRows;
@@ -232,6 +234,7 @@ public final class BatchRouter {
         private final List<TableDefinition> tables;
         private final @Nullable ClientDeadlines deadlines;
         private final Context callContext = Context.current();
+        private final Optional<RunningStatement> statement = RunningStatement.findCommitting();
         /** Only a shard's owner knows that it cannot open the shard because of a damaged file. */
         private @Nullable CompletableFuture<?> ownerCheck;
 
@@ -241,8 +244,13 @@ public final class BatchRouter {
         }
 
         @Override
-        public CompletableFuture<OptionalLong> startAttempt() {
-            return deadlines == null ? CommitSender.RetryCheck.super.startAttempt() : deadlines.startAttempt();
+        public CompletableFuture<OptionalLong> startAttempt(Runnable withdrawal) {
+            return Futures.startOperation(() -> {
+                statement.ifPresent(committing -> committing.startSending(withdrawal));
+                return deadlines == null
+                        ? CommitSender.RetryCheck.super.startAttempt(withdrawal)
+                        : deadlines.startAttempt();
+            });
         }
 
         @Override

@@ -17,6 +17,7 @@ import io.mergepool.protocol.LogFetch;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.ReadSet;
+import io.mergepool.protocol.RequestIdentity;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.bulk.BulkCommit;
@@ -502,6 +503,16 @@ final class CommitAdmission {
                 isWaitingForStore = false;
                 waitingCommits.listCommits().forEach(this::tryCommit);
             }));
+        }
+    }
+
+    /** The sender of another attempt of {@code request} only sends its record again. */
+    void withdrawCommits(RequestIdentity request) {
+        for (PendingCommit commit : waitingCommits.listCommits()) {
+            if (commit.record.getRequest().equals(request)) {
+                refuseCommit(commit, createRepeatError("its statement is cancelled"));
+                releasePriority(commit);
+            }
         }
     }
 

@@ -31,8 +31,13 @@ public final class CommitSender {
          */
         void checkRetry(Optional<ShardId> unavailableShard);
 
-        /** Precedes each call, on any thread. Completes with the time on the event loop's clock by which the record must be logged. */
-        default CompletableFuture<OptionalLong> startAttempt() {
+        /**
+         * Precedes each call, on any thread. Completes with the time on the event loop's clock by which the record must be logged, or
+         * fails to end the attempts.
+         *
+         * @param withdrawal makes the leader return the record instead of keeping it waiting. Thread-safe
+         */
+        default CompletableFuture<OptionalLong> startAttempt(Runnable withdrawal) {
             return CompletableFuture.completedFuture(OptionalLong.empty());
         }
     }
@@ -41,6 +46,7 @@ public final class CommitSender {
     /** Limits the repeats of a large record to 100 MB a second. */
     private static final Duration DELAY_PER_BYTE = Duration.ofNanos(10);
 
+    private static final Duration WITHDRAWAL_INTERVAL = Duration.ofMillis(200);
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     private final HostContext context;
@@ -81,13 +87,24 @@ public final class CommitSender {
     }
 
     private void sendRecord() {
-        var _ = retryCheck.startAttempt().whenComplete((deadlineNanos, error) -> {
-            if (error == null) {
-                callLeader(deadlineNanos);
-            } else {
-                failCommit(GrpcErrors.toMergepoolException(error));
-            }
-        });
+        var _ = retryCheck
+                .startAttempt(() -> context.executeOnLoop(this::withdrawRecord))
+                .whenComplete((deadlineNanos, error) -> {
+                    if (error == null) {
+                        callLeader(deadlineNanos);
+                    } else {
+                        failCommit(GrpcErrors.toMergepoolException(error));
+                    }
+                });
+    }
+
+    /** Repeats itself, because it may overtake the record. */
+    private void withdrawRecord() {
+        if (!result.isDone()) {
+            var _ = connection.callLeader(LogRequest.newBuilder()
+                    .setCommitWithdrawal(request.getCommit().getRecord().getRequest()));
+            context.scheduleTask(WITHDRAWAL_INTERVAL, this::withdrawRecord);
+        }
     }
 
     private void callLeader(OptionalLong deadlineNanos) {

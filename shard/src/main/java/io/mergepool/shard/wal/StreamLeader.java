@@ -238,6 +238,9 @@ final class StreamLeader {
             waitingCalls.add(call);
         } else if (request.hasCommit()) {
             serving.commits().handleCommit(request, call.result());
+        } else if (request.hasCommitWithdrawal()) {
+            serving.commits().withdrawCommits(request.getCommitWithdrawal());
+            call.result().complete(LogResponse.getDefaultInstance());
         } else if (request.hasIndexQuery()) {
             term.handleRead(
                     serving.indexCheckpointer().getIndex().findValue(request.getIndexQuery()),
