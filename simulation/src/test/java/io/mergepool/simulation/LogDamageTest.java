@@ -38,6 +38,7 @@ import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A missing, damaged or foreign object fails the shard with its name, and nothing is lost once it is restored. */
@@ -505,6 +506,29 @@ class LogDamageTest {
         String key = BucketLayout.getManifestKey(SHARD);
 
         assertFailsUntilRestored(key, () -> deleteObjects(List.of(key)));
+    }
+
+    /** The leader would forget a shard whose manifest is a dropped one, and trim its rows. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void reportsManifestOfAnotherShard(boolean isFormatVersion4, boolean isDropped) {
+        ShardId otherShard = SHARD.toBuilder().setShardIndex(1).build();
+        script.createShard(otherShard, "tenant");
+        if (isDropped) {
+            simulator.waitForResult(script.owner.host.dropShard(otherShard));
+        }
+        crashWithUnflushedRows(Duration.ZERO);
+        byte[] otherBody = isFormatVersion4
+                ? StoredMessages.encodeVersion4Message(script.cluster.bucketChecker.getManifest(otherShard))
+                : bucket.readObject(BucketLayout.getManifestKey(otherShard)).orElseThrow();
+        byte[] body = bucket.readObject(MANIFEST_KEY).orElseThrow();
+        script.putObject(MANIFEST_KEY, otherBody);
+
+        assertFailsOnNewNode(MANIFEST_KEY);
+
+        script.putObject(MANIFEST_KEY, body);
+        acquireShardRepeatedly();
+        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
     }
 
     /** Flushes two rows one after the other, and returns the manifest that has only the first. */

@@ -89,6 +89,13 @@ public record StoredManifest(Manifest manifest, String etag, StoredManifestVersi
 
     private static Manifest decodeManifest(String key, StoredObject object) {
         Manifest manifest = StoredMessages.decodeMessage(key, object.body(), Manifest.parser());
+        // The envelope of an earlier format version does not name its key.
+        if (!BucketLayout.getManifestKey(manifest.getShard()).equals(key)) {
+            throw new MergepoolException(
+                    ErrorCode.CORRUPT_DATA,
+                    "Object %s holds the manifest of shard %s"
+                            .formatted(key, BucketLayout.formatShard(manifest.getShard())));
+        }
         validateManifest(manifest);
         return manifest.hasSchema()
                 ? manifest.toBuilder()
