@@ -6,8 +6,12 @@
 
 **Cause.** A base file is read in ranges, and its checksums covered only its own bytes. The manifest's CRC32C was compared only at the install.
 
-**Fix.** The manifest has the checksum of the file's metadata, which holds those of all pages. Nodes and merges compare it when they open the file. For a file of an earlier release, the read of its end compares the object's CRC32C with a HEAD request. A HEAD with every download would also cover an object that is replaced while it is open, but it doubles the requests of a cold lookup, and downloads the whole object where the store has no CRC32C of it.
+**Fix.** The manifest has the checksum of the file's metadata, which holds those of all pages. Nodes and merges compare it when they open the file. For a file of an earlier release, the read of its end compares the object's CRC32C with a HEAD request.
 
-**Cost.** 6 bytes for each file in a manifest. One HEAD, beside the GET, for each download of an earlier file's metadata.
+An object can also be replaced while it is open. Its pages then fail, but the sections of its key index hold their own checksums. So base file version 4 adds a salt to those, a hash of the merge's output prefix and the file's first key. A HEAD with every download would have covered earlier files too, but it doubles the requests of a cold lookup, and downloads the whole object where the store has no CRC32C of it.
 
-**Test.** `LostCacheWriteTest.refusesStoredObjectOfAnotherFile` and `DamagedInputTest.mergeRejectsAnotherValidFile`.
+**Left.** The key index of a version 3 file is not tied to it if the object is replaced while a node has it open, by one with an index at the same offset. That ends when the file is merged.
+
+**Cost.** 6 bytes for each file in a manifest. Nodes refuse executors of 0.4.0. One HEAD, beside the GET, for each download of an earlier file's metadata.
+
+**Test.** `LostCacheWriteTest.refusesStoredObjectOfAnotherFile`, `readsNoKeyIndexOfAnotherStoredFile` and `DamagedInputTest.mergeRejectsAnotherValidFile`.

@@ -6,8 +6,8 @@
 
 **Cause.** A section of a key index holds its own checksum, which covers only its bytes and its offset. So does a file's metadata. Those of another file with the same layout passed.
 
-**Fix.** The cache stores those blocks XORed with a hash of their object key (`BlockMask`). Another file's bytes then fail the existing checksums, and are fetched again. A salt in the base file, the tester's suggestion, would have needed a new file format, and would have left every stored file unprotected until the pool had rewritten it.
+**Fix.** The cache stores those blocks XORed with a hash of their object key (`BlockMask`). Another file's bytes then fail the existing checksums, and are fetched again. The [salt of new base files](query-reads-misplaced-base-file.md), the tester's suggestion, does the same, but alone it would leave every stored file unprotected until the pool has rewritten it.
 
 **Cost.** One XOR for each 8 bytes that are read from an index, and a copy of each index block that is written. In four side-by-side runs of `KeySearchBenchmark` on a busy machine, a searched UUID took 665, 788, 809 and 784 ns before, and 691, 785, 686 and 698 ns after; with 2,048 writes a search, 1,097 to 1,265 and 1,191 to 1,261 ns. A first version that unmasked in a pass of its own took 1,204 to 1,395 ns there, against 1,021 to 1,156. The index blocks that an earlier release has cached fail their checksums, so a node downloads them again after the upgrade.
 
-**Test.** `LostCacheWriteTest`, for metadata, filter blocks and leaves. Three of its four cases count duplicated rows without the mask.
+**Test.** `LostCacheWriteTest`, for metadata, filter blocks and leaves. Without the mask, three of the four cases of `supersedesStoredRows` count duplicated rows.

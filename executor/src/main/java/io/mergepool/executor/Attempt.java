@@ -212,7 +212,8 @@ final class Attempt {
         AttemptGrant.Builder mergeGrant = grant.toBuilder();
         mergeGrant
                 .getSpecificationBuilder()
-                .setWritesVersion2Files(grant.getFormatVersion() < StoredMessages.MERGE_OUTPUT_FORMAT_VERSION);
+                .setWritesVersion2Files(grant.getFormatVersion() <= StoredMessages.MIN_MERGE_OUTPUT_FORMAT_VERSION)
+                .setWritesVersion3Files(grant.getFormatVersion() == 4);
         merge = runner.startMerge(mergeGrant.build(), requireNonNull(lease));
         var _ = merge.getFinalUploadStart().thenRunAsync(this::announceEnd, loop);
         handleOnLoop(merge.getResult(), this::reportResult, this::reportError);

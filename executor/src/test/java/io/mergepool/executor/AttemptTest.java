@@ -64,15 +64,17 @@ class AttemptTest {
 
     /** A node of release 0.3.0 requires format_version 3, and its grant names no version. */
     @ParameterizedTest
-    @CsvSource({"0, true", "4, false"})
-    void writesTheFilesThatItsNodeReads(int grantVersion, boolean expectsVersion2Files) {
+    @CsvSource({"0, true, false", "4, false, true", "5, false, false"})
+    void writesTheFilesThatItsNodeReads(int grantVersion, boolean expectsVersion2Files, boolean expectsVersion3Files) {
         owner.grant.setFormatVersion(grantVersion);
         beginAttempt();
 
         assertThat(owner.beginRequest.getFormatVersion()).isEqualTo(3);
-        assertThat(owner.beginRequest.getMaxFormatVersion()).isEqualTo(4);
+        assertThat(owner.beginRequest.getMaxFormatVersion()).isEqualTo(5);
         assertThat(merge.startedGrant.getSpecification().getWritesVersion2Files())
                 .isEqualTo(expectsVersion2Files);
+        assertThat(merge.startedGrant.getSpecification().getWritesVersion3Files())
+                .isEqualTo(expectsVersion3Files);
     }
 
     @Test

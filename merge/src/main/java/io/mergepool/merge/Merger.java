@@ -124,8 +124,11 @@ public final class Merger {
         }
         // A search reaches the oldest run last and mostly finds its key there, unless the run's files interleave.
         boolean hasKeyFilters = specification.getDropTombstonesBelowSequence() == 0 || partitionKeyIndex > 0;
+        OptionalInt saltSeed = specification.getWritesVersion2Files() || specification.getWritesVersion3Files()
+                ? OptionalInt.empty()
+                : OptionalInt.of(outputPrefix.hashCode());
         try (PageScratch scratch = new PageScratch(
-                        environment.getBufferPool(), hasKeyFilters, specification.getWritesVersion2Files());
+                        environment.getBufferPool(), hasKeyFilters, specification.getWritesVersion2Files(), saltSeed);
                 TemporaryRuns runs =
                         new TemporaryRuns(spillDirectory, getMaxRunMemoryBytes(), environment.getBufferPool())) {
             OutputFiles outputs = new OutputFiles(

@@ -177,7 +177,8 @@ final class KeySearchBenchmark {
                 columns.add(new ColumnBuffer());
                 columns.getLast().appendVector(vector, 0, rowCount);
             }
-            try (PageScratch scratch = new PageScratch(BufferPool.UNPOOLED, hasFilters, /* writesVersion2= */ false)) {
+            try (PageScratch scratch =
+                    new PageScratch(BufferPool.UNPOOLED, hasFilters, /* writesVersion2= */ false, OptionalInt.of(0))) {
                 BaseFileWriter writer = new BaseFileWriter(BaseFileLayout.create(shape.schema), scratch, false);
                 writer.beginRows(
                         columns.subList(0, columns.size() - 2),

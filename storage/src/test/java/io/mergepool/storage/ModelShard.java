@@ -43,6 +43,7 @@ public final class ModelShard implements AutoCloseable {
     public final TreeMap<ByteString, List<Object>> expectedRows =
             new TreeMap<>(ByteString.unsignedLexicographicalComparator());
     public ShardTable table;
+    boolean saltsKeyIndexes = true;
 
     private final SplittableRandom random;
     private final TableSchema schema;
@@ -121,7 +122,9 @@ public final class ModelShard implements AutoCloseable {
                     name,
                     schema,
                     createBatch(part),
-                    part.stream().mapToLong(Version::sequence).toArray())));
+                    part.stream().mapToLong(Version::sequence).toArray(),
+                    /* isTemporary= */ false,
+                    saltsKeyIndexes ? OptionalInt.of(name.hashCode()) : OptionalInt.empty())));
         }
         return new Merge(List.copyOf(inputs), outputs);
     }

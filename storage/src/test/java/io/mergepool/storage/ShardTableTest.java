@@ -173,6 +173,7 @@ final class ShardTableTest {
 
     @Test
     void verificationFindsTheIntactKeyIndexOfAnotherFile() {
+        shard.saltsKeyIndexes = false;
         shard.writeDeltaFile(IntStream.of(1), false);
         compactShard();
         FileMetadata file = shard.liveFiles.getFirst();

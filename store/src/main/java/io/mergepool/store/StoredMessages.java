@@ -23,7 +23,7 @@ public final class StoredMessages {
     public static final byte FORMAT_VERSION = 5;
 
     /** The version that last changed merge outputs or their metadata. A node requires it of its executors. */
-    public static final int MERGE_OUTPUT_FORMAT_VERSION = 4;
+    public static final int MERGE_OUTPUT_FORMAT_VERSION = 5;
 
     /** That of release 0.3.0, whose nodes an executor serves too. */
     public static final int MIN_MERGE_OUTPUT_FORMAT_VERSION = 3;

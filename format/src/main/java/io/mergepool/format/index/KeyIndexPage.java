@@ -4,7 +4,7 @@ package io.mergepool.format.index;
  * The location of the index of one page's keys: a filter, a header, the nodes of its groups, and their leaves.
  * docs/internals/file-formats.md has the layout.
  *
- * @param indexOffset the offset of the file's first page
+ * @param indexOffset the offset of the file's first page minus the file's salt. The checksums include distances from it
  * @param filterBlockCount 0 if the page has no filter
  * @param filterChecksum the CRC32C of the whole filter
  */

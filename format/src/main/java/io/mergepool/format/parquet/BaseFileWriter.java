@@ -1,6 +1,7 @@
 package io.mergepool.format.parquet;
 
 import com.google.common.base.Preconditions;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
@@ -16,6 +17,7 @@ import io.mergepool.protocol.FileMetadata;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +63,7 @@ public final class BaseFileWriter {
 
     private final BaseFileLayout layout;
     private final int formatVersion;
+    private final OptionalInt saltSeed;
     private final boolean isTemporary;
     private final BufferPool buffers;
     private final KeyCodec keyCodec;
@@ -78,6 +81,7 @@ public final class BaseFileWriter {
     private long rowCountBeforeRowGroup;
     private long dictionaryBytes;
     private long pageKeyBytes;
+    private int keyIndexSalt;
 
     private final PageSelection pages = new PageSelection();
     private int firstBatchPageIndex;
@@ -85,7 +89,8 @@ public final class BaseFileWriter {
     /** @param isTemporary omits compression and the key index, for a file that is read once */
     public BaseFileWriter(BaseFileLayout layout, PageScratch scratch, boolean isTemporary) {
         this.layout = layout;
-        this.formatVersion = scratch.writesVersion2 ? 2 : FileIndex.FORMAT_VERSION;
+        this.formatVersion = scratch.saltSeed.isPresent() ? FileIndex.FORMAT_VERSION : scratch.writesVersion2 ? 2 : 3;
+        this.saltSeed = scratch.saltSeed;
         this.isTemporary = isTemporary;
         this.buffers = scratch.buffers;
         this.keyIndexEncoder = scratch.keyIndexEncoder;
@@ -169,6 +174,12 @@ public final class BaseFileWriter {
         ByteString firstKey = ByteString.copyFrom(rowGroupPages.get(firstBatchPageIndex).firstKey);
         if (getRowCount() == 0) {
             metadata.setMinKey(firstKey);
+            // The files of one merge share the seed, and differ in their first keys.
+            keyIndexSalt = saltSeed.isPresent()
+                    ? Hashing.murmur3_32_fixed(saltSeed.getAsInt())
+                            .hashBytes(firstKey.asReadOnlyByteBuffer())
+                            .asInt()
+                    : 0;
         } else {
             Preconditions.checkArgument(
                     ByteString.unsignedLexicographicalComparator().compare(firstKey, metadata.getMaxKey()) > 0,
@@ -184,7 +195,7 @@ public final class BaseFileWriter {
                     selection,
                     pageStarts[pageIndex],
                     pages.getRowCount(pageIndex),
-                    keyIndexBytes.getSize()));
+                    (long) keyIndexBytes.getSize() + keyIndexSalt));
             keyIndexBytes.appendBytes(keyIndexEncoder.getPageBytes());
         }
     }
@@ -265,7 +276,7 @@ public final class BaseFileWriter {
             finishRowGroup();
         }
         CRC32C checksum = new CRC32C();
-        FileAssembler assembler = new FileAssembler(formatVersion, layout, rowGroups, keyIndexPages);
+        FileAssembler assembler = new FileAssembler(formatVersion, layout, rowGroups, keyIndexPages, keyIndexSalt);
         ByteBuffer data = assembler.assembleFile(
                 columnWriters.stream().map(ColumnWriter::getDataPages).toList(), keyIndexBytes, checksum, buffers);
         FileMetadata finishedMetadata = metadata.setName(name)

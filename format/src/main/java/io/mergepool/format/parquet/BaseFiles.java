@@ -12,6 +12,7 @@ import io.mergepool.format.vector.LongVector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 
 /** Converts between a whole base file and one batch. */
@@ -36,6 +37,17 @@ public final class BaseFiles {
      */
     public static EncodedFile write(
             String name, TableSchema schema, RowBatch rows, long[] sequences, boolean isTemporary) {
+        return write(name, schema, rows, sequences, isTemporary, OptionalInt.of(name.hashCode()));
+    }
+
+    /** @param saltSeed empty for a file of format version 3 */
+    public static EncodedFile write(
+            String name,
+            TableSchema schema,
+            RowBatch rows,
+            long[] sequences,
+            boolean isTemporary,
+            OptionalInt saltSeed) {
         BaseFileLayout layout = BaseFileLayout.create(schema);
         long[] deletedFlags = new long[rows.rowCount()];
         Arrays.setAll(deletedFlags, rowIndex -> rows.isTombstone(rowIndex) ? 1 : 0);
@@ -49,7 +61,8 @@ public final class BaseFiles {
         int[] selection =
                 IntStream.range(0, Math.min(BATCH_ROW_COUNT, rows.rowCount())).toArray();
         long averageRowBytes = RowBatches.estimateSizeBytes(rows) / Math.max(1, rows.rowCount());
-        try (PageScratch scratch = new PageScratch(BufferPool.UNPOOLED)) {
+        try (PageScratch scratch = new PageScratch(
+                BufferPool.UNPOOLED, /* hasKeyFilters= */ true, /* writesVersion2= */ false, saltSeed)) {
             BaseFileWriter writer = new BaseFileWriter(layout, scratch, isTemporary);
             for (int start = 0; start < rows.rowCount(); start += BATCH_ROW_COUNT) {
                 int rowCount = Math.min(BATCH_ROW_COUNT, rows.rowCount() - start);

@@ -40,6 +40,7 @@ final class FileAssembler {
     private final BaseFileLayout layout;
     private final List<BaseFileWriter.RowGroup> rowGroups;
     private final List<KeyIndexPage> keyIndexPages;
+    private final int keyIndexSalt;
     /** Everything before the metadata, in order. */
     private final List<ByteBuffer> sections = new ArrayList<>();
 
@@ -52,7 +53,9 @@ final class FileAssembler {
             int formatVersion,
             BaseFileLayout layout,
             List<BaseFileWriter.RowGroup> rowGroups,
-            List<KeyIndexPage> keyIndexPages) {
+            List<KeyIndexPage> keyIndexPages,
+            int keyIndexSalt) {
+        this.keyIndexSalt = keyIndexSalt;
         this.formatVersion = formatVersion;
         this.layout = layout;
         this.rowGroups = rowGroups;
@@ -68,7 +71,8 @@ final class FileAssembler {
             List<RowGroup> footerGroups = addColumnChunks(dataPages);
             addKeyIndex(keyIndexBytes);
             ByteArrayOutputStream metadata = new ByteArrayOutputStream();
-            metadata.writeBytes(FileIndex.encode(formatVersion, layout, rowGroups, keyIndexOffset, keyIndexPages));
+            metadata.writeBytes(
+                    FileIndex.encode(formatVersion, layout, rowGroups, keyIndexOffset, keyIndexSalt, keyIndexPages));
             writePageIndexes(footerGroups, metadata);
             ByteArrayOutputStream footer = new ByteArrayOutputStream();
             Util.writeFileMetaData(createFooter(footerGroups), footer);

@@ -24,7 +24,10 @@ final class FileIndex {
     /** "PAR1" */
     static final int MAGIC = 0x31524150;
 
-    static final int FORMAT_VERSION = 3;
+    static final int FORMAT_VERSION = 4;
+
+    /** Has the same key index as {@link #FORMAT_VERSION}, but no salt. */
+    private static final int UNSALTED_FORMAT_VERSION = 3;
 
     /** Has a Bloom filter for each row group, which is not read, and no key index. */
     private static final int FIRST_FORMAT_VERSION = 1;
@@ -63,6 +66,7 @@ final class FileIndex {
             BaseFileLayout layout,
             List<RowGroup> rowGroups,
             long keyIndexOffset,
+            int keyIndexSalt,
             List<KeyIndexPage> keyIndexPages) {
         ByteOutput output = new ByteOutput(1024);
         output.writeVarint(version);
@@ -87,10 +91,13 @@ final class FileIndex {
             }
         }
         output.writeVarint(keyIndexOffset);
+        if (version > UNSALTED_FORMAT_VERSION) {
+            output.writeInt(keyIndexSalt);
+        }
         for (KeyIndexPage page : keyIndexPages) {
             output.writeVarint(page.length());
             output.writeVarint(page.filterBlockCount());
-            if (version == FORMAT_VERSION) {
+            if (version >= UNSALTED_FORMAT_VERSION) {
                 output.writeInt(page.filterChecksum());
             }
             output.writeVarint(page.headerLength());
@@ -186,14 +193,15 @@ final class FileIndex {
                 keys.offsets(),
                 null,
                 null);
-        long indexOffset = version == FORMAT_VERSION ? input.readVarint() : 0;
+        long indexOffset = version >= UNSALTED_FORMAT_VERSION ? input.readVarint() : 0;
+        int salt = version > UNSALTED_FORMAT_VERSION ? input.readInt() : 0;
         offset = indexOffset;
         keyIndexPages = new KeyIndexPage[offset == 0 ? 0 : pageCount];
         for (int pageIndex = 0; pageIndex < keyIndexPages.length; pageIndex++) {
             int length = input.readCount(Integer.MAX_VALUE);
             int rowCount = pageStartRows[pageIndex + 1] - pageStartRows[pageIndex];
             keyIndexPages[pageIndex] = new KeyIndexPage(
-                    indexOffset,
+                    indexOffset - salt,
                     offset,
                     length,
                     rowCount,

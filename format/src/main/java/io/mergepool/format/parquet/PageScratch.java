@@ -6,6 +6,7 @@ import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.encoding.Prefetcher;
 import io.mergepool.format.index.KeyIndexEncoder;
 import io.mergepool.format.migration.Version2PageWriter;
+import java.util.OptionalInt;
 
 /** The working memory for encoding one page, which the writers of one thread share so that it stays in cache. */
 public final class PageScratch implements AutoCloseable {
@@ -33,12 +34,12 @@ public final class PageScratch implements AutoCloseable {
     /** The files have format version 2, with its key index, RLE booleans and one run of definition levels. */
     final boolean writesVersion2;
 
-    public PageScratch(BufferPool buffers) {
-        this(buffers, /* hasKeyFilters= */ true, /* writesVersion2= */ false);
-    }
+    /** Part of the salt of each file's key index. Without it, the files have format version 3 or 2. */
+    final OptionalInt saltSeed;
 
     /** @param hasKeyFilters whether the key indexes of the files get Bloom filters */
-    public PageScratch(BufferPool buffers, boolean hasKeyFilters, boolean writesVersion2) {
+    public PageScratch(BufferPool buffers, boolean hasKeyFilters, boolean writesVersion2, OptionalInt saltSeed) {
+        this.saltSeed = saltSeed;
         this.writesVersion2 = writesVersion2;
         this.buffers = buffers;
         this.keyIndexEncoder = writesVersion2

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class JobGrpcServiceTest {
     @ParameterizedTest
-    @CsvSource({"0, 1", "2, 2", "3, 3"})
+    @CsvSource({"0, 1", "2, 2", "3, 3", "4, 4"})
     void refusesAnExecutorOfAnEarlierFormatBeforeTheJobIsTouched(int sentVersion, int expectedVersion) {
         BeginAttemptRequest request = BeginAttemptRequest.newBuilder()
                 .setJobId("job")
@@ -20,6 +20,6 @@ final class JobGrpcServiceTest {
 
         assertThatThrownBy(Futures.<AttemptGrant>startCall(observer -> service.beginAttempt(request, observer))::join)
                 .hasMessageContaining(
-                        "Executor old writes format version " + expectedVersion + ", but this node requires version 4");
+                        "Executor old writes format version " + expectedVersion + ", but this node requires version 5");
     }
 }

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,6 +40,9 @@ final class LostCacheWriteTest {
             new TableSchema(List.of(new Column("id", ColumnType.BIGINT, false)), List.of(0), OptionalInt.empty());
 
     private final InMemoryObjectStore bucket = new InMemoryObjectStore();
+
+    /** Empty for files of format version 3, which only the cache's mask tells apart. */
+    private OptionalInt saltSeed = OptionalInt.empty();
 
     @TempDir
     Path directory;
@@ -54,7 +58,9 @@ final class LostCacheWriteTest {
                 name,
                 SCHEMA,
                 createRows(firstKey, IntStream.range(0, ROW_COUNT)),
-                LongStream.rangeClosed(1, ROW_COUNT).toArray());
+                LongStream.rangeClosed(1, ROW_COUNT).toArray(),
+                /* isTemporary= */ false,
+                saltSeed);
         bucket.put(name, ByteBuffer.wrap(file.data())).join();
         FileMetadata.Builder metadata = file.metadata().toBuilder();
         return (hasIndexOffset ? metadata : metadata.clearKeyIndexOffset().clearMetadataChecksum()).build();
@@ -95,6 +101,28 @@ final class LostCacheWriteTest {
         try (BlockCache cache = new BlockCache(bucket, directory, 1L << 30, Long.MAX_VALUE)) {
             assertThatThrownBy(() -> ShardTable.open(SCHEMA, files, cache))
                     .hasMessageContainingAll("File own", "checksum")
+                    .matches(error -> MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA));
+        }
+    }
+
+    /** The object is replaced after its metadata was read, and before its key index is. */
+    @Test
+    void readsNoKeyIndexOfAnotherStoredFile() {
+        saltSeed = OptionalInt.of(1);
+        storeFile("other", FIRST_KEY + (1L << 40), true);
+        FileMetadata file = storeFile("own", FIRST_KEY, true);
+        try (BlockCache cache = new BlockCache(bucket, directory, 1L << 30, Long.MAX_VALUE);
+                ShardTable table = ShardTable.open(SCHEMA, List.of(file), cache)) {
+            bucket.put(
+                            "own",
+                            ByteBuffer.wrap(
+                                    bucket.get("other").join().orElseThrow().body()))
+                    .join();
+            cache.invalidateFile(file);
+            table.publish(table.prepare(createRows(FIRST_KEY, IntStream.range(0, 3))), ROW_COUNT + 1);
+
+            assertThatThrownBy(table::getLiveRowCount)
+                    .hasMessageContaining("File own")
                     .matches(error -> MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA));
         }
     }
