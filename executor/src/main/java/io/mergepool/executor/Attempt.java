@@ -15,6 +15,7 @@ import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.JobDescriptor;
 import io.mergepool.protocol.RenewAttemptRequest;
 import io.mergepool.protocol.ReportAttemptRequest;
+import io.mergepool.store.StoreHealth;
 import io.mergepool.store.StoredMessages;
 import java.time.Duration;
 import java.util.Objects;
@@ -327,7 +328,9 @@ final class Attempt {
                 LOGGER.warn("Attempt interrupted: {}, cause={}", describeAttempt(), cause);
             }
             reportAndRelease(
-                    createReport(ReportAttemptRequest.Outcome.INTERRUPTED, checkpoint, cause),
+                    createReport(ReportAttemptRequest.Outcome.INTERRUPTED, checkpoint, cause).toBuilder()
+                            .setIsStoreFull(StoreHealth.isStoreFull(error))
+                            .build(),
                     isFenced ? AssignmentEnd.Reason.FINISHED : AssignmentEnd.Reason.UNREACHABLE);
         } else {
             LOGGER.error("Attempt failed: {}", describeAttempt(), error);

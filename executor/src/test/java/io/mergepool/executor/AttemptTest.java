@@ -3,6 +3,7 @@ package io.mergepool.executor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.common.VirtualEventLoop;
 import io.mergepool.protocol.Assignment;
 import io.mergepool.protocol.AssignmentEnd.Reason;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 class AttemptTest {
     private static final Checkpoint PARTIAL =
@@ -244,6 +246,19 @@ class AttemptTest {
         merge.result.completeExceptionally(FakeOwner.createError(ErrorCode.PERMISSION_DENIED));
 
         assertEnded(Outcome.INTERRUPTED, Checkpoint.getDefaultInstance(), Reason.UNREACHABLE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"507, true", "503, false"})
+    void reportsWhetherStoreIsFull(int statusCode, boolean expectsFullStore) {
+        beginAttempt();
+        merge.result.completeExceptionally(new MergepoolException(
+                ErrorCode.UNAVAILABLE,
+                "Injected",
+                S3Exception.builder().statusCode(statusCode).build()));
+
+        assertEnded(Outcome.INTERRUPTED, Checkpoint.getDefaultInstance(), Reason.UNREACHABLE);
+        assertThat(owner.reports.getLast().getIsStoreFull()).isEqualTo(expectsFullStore);
     }
 
     @Test

@@ -15,6 +15,7 @@ import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.JobStatus;
 import io.mergepool.protocol.ReadSet.BlindWriteRule;
+import io.mergepool.protocol.ReportAttemptRequest;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.write.BacklogBound;
@@ -274,6 +275,26 @@ class BulkAdmissionTest extends BulkScenario {
         script.cluster.bucket.setFaultScript(_ -> Fault.NONE);
         script.waitUntil(() -> !script.getManifest().hasBulk());
         verifyRows();
+    }
+
+    @Test
+    void failsWhenFullStoreRefusesSortedFiles() {
+        CompletableFuture<CommitOutcome> outcome =
+                new Bulk(script.owner).stageUpserts(2, 1).commitRows();
+
+        for (int attemptCount = 0; attemptCount < 2; attemptCount++) {
+            ScriptedCluster.Attempt attempt = beginBulkJob();
+            assertThat(outcome).isNotDone();
+            simulator.waitForResult(script.owner.jobOwner.reportAttempt(ReportAttemptRequest.newBuilder()
+                    .setToken(attempt.grant.getToken())
+                    .setOutcome(ReportAttemptRequest.Outcome.INTERRUPTED)
+                    .setFailureCause("InsufficientStorage")
+                    .setIsStoreFull(true)
+                    .build()));
+        }
+
+        assertThatThrownBy(() -> simulator.waitForResult(outcome))
+                .hasMessageContaining("The object store refuses writes: InsufficientStorage");
     }
 
     /** Without a version column the store refuses the flush, and with one the repeated rows. */

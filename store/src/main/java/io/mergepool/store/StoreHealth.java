@@ -38,6 +38,11 @@ public final class StoreHealth {
     private @Nullable FailedRead lastFailedRead;
     private volatile @Nullable String lastDateHeader;
 
+    /** Returns whether {@code error} is the answer of a store that has no space. */
+    public static boolean isStoreFull(MergepoolException error) {
+        return FailureKind.classifyError(error) == FailureKind.FULL;
+    }
+
     /** Returns the store's clock as of its latest response, if it sends one. */
     public Optional<Instant> findStoreTime() {
         return Optional.ofNullable(lastDateHeader).map(DateUtils::parseStandardDate);

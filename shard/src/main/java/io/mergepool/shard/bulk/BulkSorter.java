@@ -33,6 +33,9 @@ public final class BulkSorter {
     /** A bulk commit fails once the store has refused its owner's writes for this long. */
     private static final Duration STORE_REFUSAL_TIMEOUT = Duration.ofSeconds(2);
 
+    /** It also fails once the store had no space for this many attempts in a row. */
+    private static final int MAX_FULL_STORE_REPORT_COUNT = 2;
+
     private final HostContext context;
     private final OwnedShard shard;
     private final GroupLog log;
@@ -114,11 +117,19 @@ public final class BulkSorter {
         if (isBusy || reservation.getIsSorted() || !maySort(beginSlot)) {
             return;
         }
-        Optional<JobStatus> job = shard.getJobs().findBulkJob().map(MergeJob::getStatus);
+        Optional<MergeJob> job = shard.getJobs().findBulkJob();
         if (job.isEmpty() && shard.isLoaded()) {
             startSort(beginSlot);
-        } else if (job.isPresent() && job.get().getState() == JobStatus.State.QUARANTINED) {
-            storeSortFailure(beginSlot, job.get().getFailureCause());
+        }
+        job.ifPresent(sort -> failIfJobCannotEnd(beginSlot, sort));
+    }
+
+    private void failIfJobCannotEnd(long beginSlot, MergeJob job) {
+        JobStatus status = job.getStatus();
+        if (status.getState() == JobStatus.State.QUARANTINED) {
+            storeSortFailure(beginSlot, status.getFailureCause());
+        } else if (job.getFullStoreReportCount() >= MAX_FULL_STORE_REPORT_COUNT) {
+            storeFailure(beginSlot, "The object store refuses writes: " + status.getFailureCause());
         }
     }
 

@@ -103,6 +103,10 @@ public final class MergeJob {
 
     long retryNanos;
     String failureCause = "";
+
+    /** The consecutive reports of attempts for which the store had no space. */
+    int fullStoreReportCount;
+
     String executorName = "";
     double progressFraction;
 
@@ -112,6 +116,10 @@ public final class MergeJob {
         this.trigger = plan.trigger();
         this.isDeferrable = plan.isDeferrable();
         this.inputs = plan.inputs();
+    }
+
+    public int getFullStoreReportCount() {
+        return fullStoreReportCount;
     }
 
     boolean isBulkSort() {

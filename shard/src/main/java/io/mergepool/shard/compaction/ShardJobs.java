@@ -322,6 +322,7 @@ public final class ShardJobs {
             return JobDirectory.rejectReport(job.failureCause);
         }
         job.runningAttempt = null;
+        job.fullStoreReportCount = request.getIsStoreFull() ? job.fullStoreReportCount + 1 : 0;
         switch (request.getOutcome()) {
             case COMPLETED -> {
                 job.times.downloadWaitNanos = request.getDownloadWaitNanos();
