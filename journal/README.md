@@ -6,6 +6,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 ## Commits and reads
 
 - [A log for the group](group-log.md)
+- [Copies and identity of the log's objects](log-object-copies.md)
 - [Group commit](group-commit.md)
 - [One log stream for each tenant](home-streams.md)
 - [Atomic admission of blind writes](atomic-admission.md)

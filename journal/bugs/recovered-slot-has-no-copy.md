@@ -9,8 +9,7 @@ After another crash and the loss of that one object, the table failed with `CORR
 
 **Fix.** Before it records its segment, a new leader creates the missing object of each slot that may have been in flight.
 
-**Left.** A slot keeps a single object if the store is full, or if the slot arrived during recovery and its other key got a fence.
-Replacing that fence could let the previous leader acknowledge a slot at which a later leader has ended the log.
+A slot whose other key got a fence, or whose second object a full store refused, at first [kept a single object](half-fenced-slot-has-no-copy.md).
 
 **Cost.** One more GET and PUT in a recovery that finds such slots, in parallel for all of them.
 
