@@ -55,7 +55,7 @@ final class PostgresComparisonTest {
 
     /** The errors of docs/expressions.md for results that PostgreSQL computes with more than 38 digits. */
     private static final Pattern DIGIT_LIMIT_ERROR = Pattern.compile(
-            "Type DECIMAL\\(38, \\d+\\) cannot hold|integer digits of DECIMAL\\(38|fewer than 9 significant|more than the 18 digits");
+            "Type DECIMAL\\(38, \\d+\\) cannot hold|integer digits of DECIMAL\\(38|fewer than 9 significant|more than the (18|limit of 38) digits");
 
     private static final List<AutoCloseable> RESOURCES = new ArrayList<>();
     private static Connection node;
@@ -82,7 +82,9 @@ final class PostgresComparisonTest {
                 "postgresql://127.0.0.1:%d/mergepool?user=acme&password=%s".formatted(port, group.createTenant("acme")),
                 "postgresql://127.0.0.1:%d/postgres?user=acme".formatted(postgres.getPort()));
         node = addResource(DriverManager.getConnection("jdbc:" + uris.getFirst()));
-        reference = addResource(DriverManager.getConnection("jdbc:" + uris.getLast()));
+        // After a NULL, PostgreSQL announces the scale of n for coalesce(?, n), to which pgjdbc would round later
+        // results.
+        reference = addResource(DriverManager.getConnection("jdbc:" + uris.getLast() + "&prepareThreshold=0"));
         NumericExpressions generator = new NumericExpressions(~SEED);
         List<String> rows = new ArrayList<>();
         for (int key = 0; key < ROW_COUNT; key++) {
