@@ -96,6 +96,16 @@ class ModuleBoundariesTest {
     }
 
     @Test
+    void usesCatalogReplicaOnlyThroughRequestCatalog() {
+        noClasses()
+                .that()
+                .doNotHaveSimpleName("RequestCatalog")
+                .should()
+                .accessTargetWhere(target(nameMatching("getUnconfirmedCatalog")))
+                .check(CLASSES);
+    }
+
+    @Test
     void hasNoCycleAmongModules() {
         slices().matching("io.mergepool.(*)..").should().beFreeOfCycles().check(CLASSES);
     }
