@@ -183,11 +183,24 @@ public final class Memtable {
     public int sumKeyLengths(long[] rowSequences) {
         int totalLength = 0;
         for (long sequence : rowSequences) {
-            MemoryChunk chunk = getChunk(sequence);
-            int rowIndex = MemoryChunk.getRowIndex(sequence);
-            totalLength = Math.addExact(totalLength, chunk.getKeyStart(rowIndex + 1) - chunk.getKeyStart(rowIndex));
+            totalLength = Math.addExact(totalLength, getKeyLength(sequence));
         }
         return totalLength;
+    }
+
+    /** Returns the shortest prefix of {@code rowSequences} whose keys have at least {@code targetBytes}, or all of them. */
+    public long[] limitKeyBytes(long[] rowSequences, int targetBytes) {
+        int count = 0;
+        for (long sizeBytes = 0; count < rowSequences.length && sizeBytes < targetBytes; count++) {
+            sizeBytes += getKeyLength(rowSequences[count]);
+        }
+        return count == rowSequences.length ? rowSequences : Arrays.copyOf(rowSequences, count);
+    }
+
+    private int getKeyLength(long sequence) {
+        MemoryChunk chunk = getChunk(sequence);
+        int rowIndex = MemoryChunk.getRowIndex(sequence);
+        return chunk.getKeyStart(rowIndex + 1) - chunk.getKeyStart(rowIndex);
     }
 
     /** Compares the key of a row with {@code key[start, end)}. */

@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * <p>An install searches them all before it changes the shard's files.
  */
 public final class UnsearchedWrites {
-    /** One search covers at most this range of sequences, which bounds its memory. */
+    // One search covers at most this range of sequences and these bytes of keys, which bounds its memory.
     private static final int MAX_SEARCH_SEQUENCE_COUNT = 1 << 17;
+    private static final int MAX_SEARCH_KEY_BYTES = 8 << 20;
 
     private static final long[] NO_SEQUENCES = new long[0];
 
@@ -121,16 +122,17 @@ public final class UnsearchedWrites {
     }
 
     private void searchOldestWrites() {
-        long[] selectedSequences;
+        long[] oldestSequences;
         Memtable rows;
         List<SortedRun> searchedRuns;
         synchronized (this) {
             int index = Arrays.binarySearch(
                     sequences, startIndex, startIndex + count, minSequence + MAX_SEARCH_SEQUENCE_COUNT);
-            selectedSequences = Arrays.copyOfRange(sequences, startIndex, index < 0 ? -index - 1 : index);
+            oldestSequences = Arrays.copyOfRange(sequences, startIndex, index < 0 ? -index - 1 : index);
             rows = requireNonNull(memtable);
             searchedRuns = runs;
         }
+        long[] selectedSequences = rows.limitKeyBytes(oldestSequences, MAX_SEARCH_KEY_BYTES);
         sortByKey(selectedSequences, rows);
         BytesVector keys = VisibilityResolver.readKeys(rows, selectedSequences);
         KeyResolver.Result result = KeyResolver.findLocalRows(searchedRuns, keys, selectedSequences.length);

@@ -38,6 +38,10 @@ public final class VisibilityResolver {
     /** A read of this many rows is probably followed by one of the next page. */
     private static final int MIN_SEQUENTIAL_ROW_COUNT = 1024;
 
+    // A page may have millions of deferred writes. A thread copies the sequences and keys of only this many at a time.
+    private static final int MAX_SLICE_WRITE_COUNT = 4096;
+    private static final int MAX_SLICE_KEY_BYTES = 256 << 10;
+
     private static final int PAGES_PER_PERMIT = 64;
     private static final ConcurrencyLimit WHOLE_FILE_LIMIT = new ConcurrencyLimit(0.75);
 
@@ -255,17 +259,32 @@ public final class VisibilityResolver {
                                 <= lastSequence);
     }
 
+    /** Applies the writes that the page has now. Concurrent callers skip the slices that another has finished. */
     private void resolvePage(BaseFile file, int pageIndex) {
         UnresolvedPages.Page page;
-        VisibilityRecovery pageRecovery;
-        Memtable rows;
-        long[] sequences;
-        int writeCount;
+        int endWriteIndex;
         synchronized (this) {
             page = file.unresolvedPages.findPage(pageIndex);
             if (page == null) {
                 return;
             }
+            endWriteIndex = page.writeCount;
+        }
+        KeyIndexCursor cursor = new KeyIndexCursor();
+        int appliedWriteCount;
+        do {
+            appliedWriteCount = resolveSlice(file, pageIndex, page, endWriteIndex, cursor);
+        } while (appliedWriteCount < endWriteIndex);
+    }
+
+    /** Recovers {@code page}, applies its next few writes below {@code endWriteIndex}, and returns how many are applied. */
+    private int resolveSlice(
+            BaseFile file, int pageIndex, UnresolvedPages.Page page, int endWriteIndex, KeyIndexCursor cursor) {
+        VisibilityRecovery pageRecovery;
+        Memtable rows;
+        long[] sequences;
+        int startWriteIndex;
+        synchronized (this) {
             if (page.failureCause != null) {
                 throw new MergepoolException(
                         ErrorCode.CORRUPT_DATA,
@@ -273,19 +292,22 @@ public final class VisibilityResolver {
             }
             pageRecovery = page.needsRecovery ? recovery : null;
             rows = memtable;
-            writeCount = page.writeCount;
-            sequences = new long[writeCount - page.appliedWriteCount];
+            startWriteIndex = page.appliedWriteCount;
+            sequences = new long[Math.clamp((long) endWriteIndex - startWriteIndex, 0, MAX_SLICE_WRITE_COUNT)];
             Arrays.setAll(
-                    sequences,
-                    index -> page.getSequence(page.appliedWriteCount + index, requireNonNull(rows).lastSequence));
+                    sequences, index -> page.getSequence(startWriteIndex + index, requireNonNull(rows).lastSequence));
         }
         if (pageRecovery != null) {
             hideRecoveredRows(file, pageIndex, pageRecovery.findDeadRows(file, pageIndex));
         }
+        int writeCount = startWriteIndex;
         if (sequences.length > 0) {
-            applyWrites(file, pageIndex, sequences, readKeys(requireNonNull(rows), sequences));
+            long[] slice = requireNonNull(rows).limitKeyBytes(sequences, MAX_SLICE_KEY_BYTES);
+            applyWrites(file, pageIndex, slice, readKeys(rows, slice), cursor);
+            writeCount += slice.length;
         }
         finishPage(file, pageIndex, page, writeCount);
+        return writeCount;
     }
 
     /** These rows are dead in every snapshot, so the change log does not have them. */
@@ -313,8 +335,7 @@ public final class VisibilityResolver {
         return (BytesVector) keys.build();
     }
 
-    private void applyWrites(BaseFile file, int pageIndex, long[] sequences, BytesVector keys) {
-        KeyIndexCursor cursor = new KeyIndexCursor();
+    private void applyWrites(BaseFile file, int pageIndex, long[] sequences, BytesVector keys, KeyIndexCursor cursor) {
         int[] rowIndexes = new int[sequences.length];
         Arrays.setAll(
                 rowIndexes,

@@ -16,6 +16,12 @@ public final class InMemoryFileCache implements FileCache {
     private final Map<String, Integer> openCounts = new ConcurrentHashMap<>();
     private volatile Predicate<FileMetadata> hasLocalIndex = _ -> true;
     private final AtomicLong readColumnBytes = new AtomicLong();
+    private volatile Runnable readListener = () -> {};
+
+    /** Sets what runs before each read of an open file. */
+    public void setReadListener(Runnable listener) {
+        readListener = listener;
+    }
 
     /** Returns the total length of the reads that start before a file's key index. */
     public long getReadColumnBytes() {
@@ -67,6 +73,7 @@ public final class InMemoryFileCache implements FileCache {
             @Override
             public void read(long position, byte[] target, int offset, int length) {
                 Preconditions.checkState(openCounts.containsKey(file.getName()), "%s is not open", file.getName());
+                readListener.run();
                 readColumnBytes.addAndGet(position < file.getKeyIndexOffset() ? length : 0);
                 System.arraycopy(readFile(file), (int) position, target, offset, length);
             }
