@@ -8,6 +8,7 @@ import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.DeltaFile;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.format.batch.RowBatches;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.protocol.FileMetadata;
@@ -16,6 +17,7 @@ import io.mergepool.storage.memtable.MemtableSize;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +55,32 @@ final class AddedColumnsTest {
             assertThat(table.verifyVisibility()).isEqualTo(ROW_COUNT);
             assertThat(estimatedBytes).isLessThan(100L * ROW_COUNT);
             assertThat(table.getMemtable().measureSize().usedBytes()).isLessThan(2 * estimatedBytes);
+        }
+    }
+
+    @Test
+    void addedColumnsTakeNoMemoryInOpenChunkUntilTheyHaveValues() {
+        int rowCount = 2000;
+        try (ShardTable table = ShardTable.open(createSchema(1), List.of(), new InMemoryFileCache())) {
+            table.publish(table.prepare(createKeys(rowCount)), 1);
+
+            table.extendSchema(SCHEMA);
+            table.publish(
+                    table.prepare(RowBatches.appendNullColumns(createKeys(1), 1000, index -> index % 2 == 0)),
+                    rowCount + 1);
+            MemtableSize size = table.getMemtable().measureSize();
+            assertThat(size.usedBytes()).isLessThan(200_000);
+
+            List<Object> row = IntStream.range(0, 1000)
+                    .<Object>mapToObj(index -> index == 0 ? (Object) 0L : index % 2 == 0 ? "text" : (Object) 1.5)
+                    .toList();
+            table.publish(
+                    table.prepare(new RowBatchBuilder(SCHEMA.getColumnTypes())
+                            .appendValues(row, false)
+                            .build()),
+                    rowCount + 2);
+            assertThat(table.getMemtable().measureSize().usedBytes())
+                    .isBetween(10_000_000L, size.usedBytes() + size.growthBytes());
         }
     }
 }

@@ -59,8 +59,11 @@ public final class MemoryChunk extends Segment implements IntFunction<ColumnPage
 
     /** For each row that was visible when the chunk was clustered, its index in clusteredRows. */
     private final int[] clusteredRowIndexes;
-    /** Empty once the next chunk exists. */
-    private volatile MemoryColumn[] openColumns;
+
+    private final List<ColumnType> types;
+
+    /** Empty once the next chunk exists. A column that has only NULLs may be null. A published array never changes. */
+    private volatile @Nullable MemoryColumn[] openColumns;
     /** Assigned before openColumns is emptied. */
     private ColumnPage[] sealedPages = new ColumnPage[0];
 
@@ -86,7 +89,7 @@ public final class MemoryChunk extends Segment implements IntFunction<ColumnPage
         startRow = getRowIndex(firstSequence);
         clusteredRows = null;
         clusteredRowIndexes = new int[0];
-        List<ColumnType> types = schema.getColumnTypes();
+        types = schema.getColumnTypes();
         int rowCapacity =
                 previous == null ? 0 : Math.min(previous.appendedRowCount, MAX_PREDICTED_VALUE_COUNT / types.size());
         keyLength = previous == null ? new KeyCodec(schema).getFixedLength() : previous.keyLength;
@@ -98,14 +101,13 @@ public final class MemoryChunk extends Segment implements IntFunction<ColumnPage
                                 ? 0
                                 : Math.min(
                                         previous.keyDataLength + previous.keyDataLength / 32, MAX_PREDICTED_KEY_BYTES)];
-        MemoryColumn[] previousColumns = previous == null ? NO_COLUMNS : previous.openColumns;
-        MemoryColumn[] columns = new MemoryColumn[types.size()];
-        Arrays.setAll(
-                columns,
-                index -> new MemoryColumn(
-                        types.get(index).isBytes(),
-                        rowCapacity,
-                        previousColumns.length == 0 ? null : previousColumns[index]));
+        @Nullable MemoryColumn[] previousColumns = previous == null ? NO_COLUMNS : previous.openColumns;
+        @Nullable MemoryColumn[] columns = new MemoryColumn[types.size()];
+        for (int index = 0; index < previousColumns.length; index++) {
+            if (previousColumns[index] != null) {
+                columns[index] = new MemoryColumn(types.get(index).isBytes(), rowCapacity, previousColumns[index]);
+            }
+        }
         openColumns = columns;
     }
 
@@ -113,6 +115,7 @@ public final class MemoryChunk extends Segment implements IntFunction<ColumnPage
     MemoryChunk(MemoryChunk original, ClusteredRows clusteredRows, int[] clusteredRowIndexes) {
         super(original.firstLocation, original.visibleBits);
         this.clusteredRows = clusteredRows;
+        types = original.types;
         startRow = original.startRow;
         this.clusteredRowIndexes = clusteredRowIndexes;
         tombstoneBits = original.tombstoneBits;
@@ -128,6 +131,7 @@ public final class MemoryChunk extends Segment implements IntFunction<ColumnPage
     /** Creates a copy with its own bitmaps, and NULLs in the columns that {@code types} adds. No row may be appended to {@code original} afterwards. */
     MemoryChunk(MemoryChunk original, List<ColumnType> types, UnaryOperator<ClusteredRows> getClusteredCopy) {
         super(original.firstLocation, original.visibleBits.clone());
+        this.types = types;
         tombstoneBits = original.tombstoneBits.clone();
         clusteredRows = original.clusteredRows == null ? null : getClusteredCopy.apply(original.clusteredRows);
         clusteredRowIndexes = original.clusteredRowIndexes;
@@ -140,12 +144,9 @@ public final class MemoryChunk extends Segment implements IntFunction<ColumnPage
         appendedRowCount = original.appendedRowCount;
         averageRowBytes = original.averageRowBytes;
         sealedBytes = original.sealedBytes;
-        MemoryColumn[] columns = original.openColumns;
+        @Nullable MemoryColumn[] columns = original.openColumns;
         if (columns.length > 0) {
             columns = Arrays.copyOf(columns, types.size());
-            for (int index = original.openColumns.length; index < columns.length; index++) {
-                columns[index] = columns[0].createNullColumn(types.get(index).isBytes());
-            }
         } else if (clusteredRows == null) {
             sealedPages = Arrays.copyOf(original.sealedPages, types.size());
             for (int index = original.sealedPages.length; index < sealedPages.length; index++) {
@@ -213,11 +214,14 @@ public final class MemoryChunk extends Segment implements IntFunction<ColumnPage
 
     /** Replaces the columns with compact pages, unless that is done. No row may be appended afterwards. */
     void sealColumns() {
-        MemoryColumn[] columns = openColumns;
+        @Nullable MemoryColumn[] columns = openColumns;
         if (columns.length > 0) {
             sealedPages = new ColumnPage[columns.length];
             for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
-                MemoryColumn.SealedPage sealed = columns[columnIndex].sealPage();
+                MemoryColumn column = columns[columnIndex];
+                MemoryColumn.SealedPage sealed = column == null
+                        ? new MemoryColumn.SealedPage(getOpenPage(null, columnIndex), Long.BYTES)
+                        : column.sealPage();
                 sealedPages[columnIndex] = sealed.page();
                 sealedBytes += sealed.memoryBytes();
             }
@@ -232,9 +236,14 @@ public final class MemoryChunk extends Segment implements IntFunction<ColumnPage
     /** Returns a column of a chunk that is not clustered. */
     @Override
     public ColumnPage apply(int columnIndex) {
-        MemoryColumn[] columns = openColumns;
-        ColumnPage page = columns.length == 0 ? sealedPages[columnIndex] : columns[columnIndex].getPage();
+        @Nullable MemoryColumn[] columns = openColumns;
+        ColumnPage page =
+                columns.length == 0 ? sealedPages[columnIndex] : getOpenPage(columns[columnIndex], columnIndex);
         return startRow == 0 ? page : new OffsetColumn(page, startRow);
+    }
+
+    private ColumnPage getOpenPage(@Nullable MemoryColumn column, int columnIndex) {
+        return column == null ? MemoryColumn.getNullPage(types.get(columnIndex).isBytes()) : column.getPage();
     }
 
     /** Returns the bits of the rows from {@code 64 * wordIndex} on. */
@@ -275,18 +284,25 @@ public final class MemoryChunk extends Segment implements IntFunction<ColumnPage
         long byteCount =
                 OBJECT_BYTES + sealedBytes + keyData.length + (keyOffsets == null ? 0 : 4L * keyOffsets.length);
         for (MemoryColumn column : openColumns) {
-            byteCount += column.getMemoryBytes();
+            byteCount += column == null ? Long.BYTES : column.getMemoryBytes();
         }
         return byteCount;
     }
 
-    /** Returns the size of the copy that replaces the largest array when it is full. */
+    /** Returns the size of the copy that replaces the largest array when it is full, and of the columns that have no value yet. */
     long getGrowthBytes() {
         long largestBytes = keyDataLength;
+        int nullColumnCount = 0;
         for (MemoryColumn column : openColumns) {
-            largestBytes = Math.max(largestBytes, column.getMemoryBytes());
+            if (column == null) {
+                nullColumnCount++;
+            } else {
+                largestBytes = Math.max(largestBytes, column.getMemoryBytes());
+            }
         }
-        return largestBytes + largestBytes / 2;
+        return largestBytes
+                + largestBytes / 2
+                + nullColumnCount * MemoryColumn.estimateNullColumnBytes(appendedRowCount);
     }
 
     /** Copies rows {@code [start, start + count)} of {@code rows} to the rows from {@code firstRow} on. */
@@ -308,15 +324,35 @@ public final class MemoryChunk extends Segment implements IntFunction<ColumnPage
     }
 
     private void appendValues(IntFunction<ColumnVector> source, BytesVector keys, int start, int firstRow, int count) {
-        MemoryColumn[] columns = openColumns;
+        @Nullable MemoryColumn[] publishedColumns = openColumns;
+        @Nullable MemoryColumn[] columns = publishedColumns;
         long stringBytes = 0;
         for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
-            columns[columnIndex].appendRows(source.apply(columnIndex), start, firstRow - startRow, count);
-            stringBytes += columns[columnIndex].estimateExpandedLength(appendedRowCount + count);
+            ColumnVector values = source.apply(columnIndex);
+            MemoryColumn column = columns[columnIndex];
+            if (column == null) {
+                if (hasOnlyNulls(values, start, count)) {
+                    continue;
+                }
+                column = MemoryColumn.createNullColumn(types.get(columnIndex).isBytes(), firstRow - startRow);
+                columns = columns == publishedColumns ? columns.clone() : columns;
+                columns[columnIndex] = column;
+            }
+            column.appendRows(values, start, firstRow - startRow, count);
+            stringBytes += column.estimateExpandedLength(appendedRowCount + count);
         }
+        openColumns = columns;
         appendedRowCount += count;
         averageRowBytes = (int) (stringBytes / appendedRowCount) + Long.BYTES * columns.length;
         appendKeys(keys, start, firstRow - startRow, count);
+    }
+
+    private static boolean hasOnlyNulls(ColumnVector values, int start, int count) {
+        int rowIndex = start;
+        while (rowIndex < start + count && values.isNull(rowIndex)) {
+            rowIndex++;
+        }
+        return rowIndex == start + count;
     }
 
     private void appendKeys(BytesVector keys, int start, int firstIndex, int count) {

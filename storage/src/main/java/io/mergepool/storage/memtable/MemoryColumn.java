@@ -105,12 +105,18 @@ final class MemoryColumn {
         return (isBytes ? NULL_STRINGS_PAGE : NULL_LONGS_PAGE).page();
     }
 
-    /** Returns a new column with as many rows as this one, all NULL. */
-    MemoryColumn createNullColumn(boolean hasBytes) {
-        MemoryColumn column = new MemoryColumn(hasBytes, rowCount, null);
-        column.appendRows(
-                getNullPage(hasBytes).gatherRows(new int[rowCount], rowCount, new ScanBuffers()), 0, 0, rowCount);
+    static MemoryColumn createNullColumn(boolean isBytes, int rowCount) {
+        MemoryColumn column = new MemoryColumn(isBytes, rowCount, null);
+        if (rowCount > 0) {
+            column.appendRows(
+                    getNullPage(isBytes).gatherRows(new int[rowCount], rowCount, new ScanBuffers()), 0, 0, rowCount);
+        }
         return column;
+    }
+
+    /** Returns an upper bound on the size of the result of {@link #createNullColumn} after one more row. */
+    static long estimateNullColumnBytes(int rowCount) {
+        return OBJECT_BYTES + (Long.BYTES + 1L) * MemoryChunk.computeCapacity(rowCount + 1);
     }
 
     /** Returns a page that holds at least the rows published so far. */

@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * The heap size of a {@link Memtable}.
  *
- * @param growthBytes what the next write may allocate at once to enlarge an array
+ * @param growthBytes what the next write may allocate at once, to enlarge an array and for columns that have only NULLs so far
  */
 public record MemtableSize(long usedBytes, long growthBytes) {
     public static final MemtableSize ZERO = new MemtableSize(0, 0);
