@@ -8,16 +8,13 @@ import io.mergepool.protocol.DemandAnswer;
 import io.mergepool.protocol.HeadroomDemand;
 import io.mergepool.protocol.LogFetch;
 import io.mergepool.protocol.LogResponse;
-import io.mergepool.protocol.LogVolume;
 import io.mergepool.protocol.ShardDemand;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.bulk.BulkPreparer;
 import io.mergepool.shard.write.ShardHeadroom;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -32,6 +29,7 @@ final class DemandResponder {
         final ShardLog shard;
         final ShardHeadroom headroom;
         final ShardDemand demand;
+        final ShardHeadroom.Grant grant;
         /** The rows are in a lower slot if they were logged at all. */
         long endSlot = Long.MAX_VALUE;
 
@@ -39,13 +37,14 @@ final class DemandResponder {
             this.shard = shard;
             this.headroom = headroom;
             this.demand = demand;
+            this.grant = headroom.createGrant(demand.getVolume());
         }
 
         void release() {
             if (demand.hasBulk()) {
                 headroom.getBulkPreparer().removeDemand();
             } else {
-                headroom.releaseRows(demand.getVolume());
+                grant.releaseRows();
             }
         }
     }
@@ -161,9 +160,7 @@ final class DemandResponder {
             answerBulkDemand(preparers, answer);
             return;
         }
-        Map<ShardHeadroom, LogVolume> volumes = new LinkedHashMap<>();
-        requested.forEach(reservation -> volumes.put(reservation.headroom, reservation.demand.getVolume()));
-        ShardHeadroom.reserveRows(volumes)
+        ShardHeadroom.reserveRows(Lists.transform(requested, reservation -> reservation.grant))
                 .ifPresentOrElse(
                         error -> answer.clearGrants().setRefusal(CommitMessages.createRefusal(error)),
                         () -> reservations.addAll(requested));

@@ -380,12 +380,13 @@ public final class ShardLog {
                                 : nextSlot);
         if (includesCredit) {
             findHeadroom()
-                    .map(ShardHeadroom::computeCredit)
-                    .ifPresent(credit -> position.setRoom(credit)
+                    .map(headroom -> headroom.computeCredit(creditFraction))
+                    .ifPresent(credit -> position.setRoom(credit.room())
                             .getVolumeLimitBuilder()
-                            .setRowCount(receivedVolume.getRowCount() + (long) (creditFraction * credit.getRowCount()))
+                            .setRowCount(receivedVolume.getRowCount()
+                                    + credit.volume().getRowCount())
                             .setExpandedBytes(receivedVolume.getExpandedBytes()
-                                    + (long) (creditFraction * credit.getExpandedBytes())));
+                                    + credit.volume().getExpandedBytes()));
         }
         return position.build();
     }

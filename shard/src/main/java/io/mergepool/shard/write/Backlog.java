@@ -41,6 +41,9 @@ public final class Backlog {
     /** The part of the heap capacity that the default byte bound leaves. */
     private static final double METADATA_CAPACITY_FRACTION = 0.4;
 
+    /** The part of the heap capacity up to which a write above its tenant's share may start chunks. It is about the default byte bound. */
+    private static final double MAX_CHUNK_CAPACITY_FRACTION = 1 - METADATA_CAPACITY_FRACTION;
+
     /** A tenant may hold this fraction of the metadata limit in any case, because no merge frees what a takeover adds. */
     private static final double MIN_METADATA_SHARE_FRACTION = 1.0 / 64;
 
@@ -53,6 +56,7 @@ public final class Backlog {
     private final MeterRegistry registry;
     private final LongSupplier getNanoTime;
     private final BacklogSize bound;
+    private final long maxChunkBytes;
     private boolean hasReserve;
 
     /** The part of the bound that writes may fill. */
@@ -91,6 +95,7 @@ public final class Backlog {
         this.registry = registry;
         long maxMetadataBytes = (long) (METADATA_CAPACITY_FRACTION * heapCapacityBytes);
         this.bound = new BacklogSize(bound.maxRowCount(), bound.maxBytes(), bound.maxFileCount(), maxMetadataBytes);
+        this.maxChunkBytes = Math.max(bound.maxBytes(), (long) (MAX_CHUNK_CAPACITY_FRACTION * heapCapacityBytes));
         this.limit = this.bound;
         this.baseLimit = this.bound;
         this.exposureLimit = this.bound;
@@ -267,6 +272,30 @@ public final class Backlog {
                 || bytes
                         <= computeHeadroom(
                                 tenant.loadedKeyBytes, LOAD_LIMIT_FACTOR * bound.metadataBytes() - loadedKeyBytes);
+    }
+
+    /**
+     * Like {@link #findRefusal(ShardUsage, BacklogSize)}, which admits a write of any size to a low backlog. The 64 MiB of a record
+     * bound the size of its rows, but not that of its chunks, so the heap limits those. The error is final if they can never fit.
+     *
+     * @param firstChunkBytes the part of {@code writeSize} that is for the first chunks of empty shards
+     */
+    Optional<MergepoolException> findRefusal(ShardUsage shard, BacklogSize writeSize, long firstChunkBytes) {
+        TenantUsage tenant = shard.getTenant();
+        if (firstChunkBytes > maxChunkBytes) {
+            return Optional.of(new MergepoolException(
+                    ErrorCode.QUERY_LIMIT_EXCEEDED,
+                    ("The write needs %d bytes for the columns of its shards on one storage node, whose heap allows %d."
+                                    + " Write fewer rows at a time, or use a table with a lower shard_count or fewer columns")
+                            .formatted(firstChunkBytes, maxChunkBytes)));
+        }
+        boolean exceedsHeap = firstChunkBytes > Math.max(0, computeHeadroom(tenant.getSize(), Unit.BYTES))
+                && firstChunkBytes > maxChunkBytes - sharedTotal.bytes();
+        return findRefusal(shard, writeSize)
+                .or(() -> exceedsHeap
+                        ? Optional.of(createRefusal(
+                                tenant, Unit.BYTES, ", and the write needs %d more".formatted(writeSize.bytes())))
+                        : Optional.empty());
     }
 
     /** Returns the RETRY_LATER error for a write of {@code writeSize}, or nothing if the write is admitted. */

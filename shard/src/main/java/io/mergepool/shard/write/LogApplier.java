@@ -45,6 +45,9 @@ public final class LogApplier implements ShardLog.Subscriber {
         /** Commits the installs that precede the delivery's table edits in the manifest. */
         Runnable commitInstalls = () -> {};
 
+        /** Whether the shard is being released, because its replayed rows do not fit in memory. */
+        boolean exceedsMemory;
+
         boolean startsHistory;
         volatile boolean isPublished;
 
@@ -176,6 +179,7 @@ public final class LogApplier implements ShardLog.Subscriber {
             shard.getBacklog().recordInheritedRows(rowCount);
             if (shard.isLoaded() && !shard.getBacklog().canLoadRows(rowCount, expandedBytes)) {
                 // The release flushes them, and the next claim leaves the shard unloaded.
+                delivery.exceedsMemory = true;
                 context.executeOnLoop(() -> {
                     var _ = shard.releaseShard();
                 });
@@ -261,6 +265,9 @@ public final class LogApplier implements ShardLog.Subscriber {
     }
 
     private void publishGroup(List<Delivery> deliveries) {
+        if (deliveries.stream().anyMatch(delivery -> delivery.exceedsMemory)) {
+            publisher.stopPublishing();
+        }
         if (deliveries.stream().anyMatch(delivery -> !delivery.newEntries.isEmpty())) {
             deliveries.getFirst().commit = publishEntries(deliveries);
         }

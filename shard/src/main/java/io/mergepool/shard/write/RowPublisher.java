@@ -101,6 +101,13 @@ final class RowPublisher {
         return tableError != null;
     }
 
+    /** Keeps all further rows out of the table of a shard that is being released. Serial executor only. */
+    void stopPublishing() {
+        if (tableError == null) {
+            tableError = context.createNotOwnerError(shard.getId());
+        }
+    }
+
     /** Returns the slot from which entries are left to the next owner, or Long.MAX_VALUE. Thread-safe. */
     long getFirstUnappliedSlot() {
         return SafetyRule.UNFILTERED_ENTRIES_STAY_IN_LOG.isEnforced() ? firstUnappliedSlot : Long.MAX_VALUE;

@@ -149,9 +149,19 @@ public final class ShardBacklog implements AutoCloseable {
     BacklogSize estimateWriteSize(long rowCount, long expandedBytes) {
         return new BacklogSize(
                 rowCount,
-                estimator.estimateRowBytes(rowCount, expandedBytes) + expandedBytes,
+                estimateAddedBytes(rowCount, expandedBytes) + expandedBytes,
                 0,
                 keyMemory.estimateRowBytes(rowCount, expandedBytes));
+    }
+
+    /** Returns by how much the given rows enlarge the memtable. */
+    private long estimateAddedBytes(long rowCount, long expandedBytes) {
+        return estimateFirstChunkBytes(rowCount) + estimator.estimateRowBytes(rowCount, expandedBytes);
+    }
+
+    /** Returns what a write of {@code rowCount} rows allocates because the shard has no un-compacted row yet. */
+    long estimateFirstChunkBytes(long rowCount) {
+        return rowCount > 0 && getRowCount() == 0 ? estimator.chunkBytes() : 0;
     }
 
     /** Counts rows that are granted to a commit record toward the tenant's share. */
@@ -175,8 +185,8 @@ public final class ShardBacklog implements AutoCloseable {
         return keyMemory.estimateRowBytes(getRowCount(), deltaBytes + unflushedBytes);
     }
 
-    /** Returns the RETRY_LATER error for a write of {@code writeSize}, or nothing if the write is admitted. */
-    Optional<MergepoolException> findRefusal(BacklogSize writeSize) {
+    /** See {@link Backlog#findRefusal(SuccessorBacklogs.ShardUsage, BacklogSize, long)}. */
+    Optional<MergepoolException> findRefusal(BacklogSize writeSize, long firstChunkBytes) {
         if (isLoaded && largeRowBytes >= MAX_ADMITTED_LARGE_ROW_BYTES) {
             return Optional.of(backlog.createRefusal(
                     tenant,
@@ -185,7 +195,7 @@ public final class ShardBacklog implements AutoCloseable {
                             .formatted(largeRowBytes, LARGE_ROW_BYTES, MAX_ADMITTED_LARGE_ROW_BYTES)));
         }
         return isLoaded
-                ? backlog.findRefusal(usage, writeSize)
+                ? backlog.findRefusal(usage, writeSize, firstChunkBytes)
                 : Optional.of(backlog.createRefusal(tenant, "shard_unloaded", UNLOADED_MESSAGE));
     }
 
@@ -213,20 +223,35 @@ public final class ShardBacklog implements AutoCloseable {
         return backlog.getHeadroomFraction(usage);
     }
 
-    /** Returns an amount of rows that the tenant may still add. Its rows and its bytes each get half of the byte bound's rest. */
-    LogVolume computeCredit() {
+    /**
+     * Returns the rows that the tenant may still add, and {@code creditFraction} of them for this shard. Rows and bytes each get half
+     * of the byte bound's rest. The rows' half also covers the first chunk of an empty shard.
+     */
+    ShardHeadroom.Credit computeCredit(double creditFraction) {
         double fraction = largeRowBytes >= MAX_ADMITTED_LARGE_ROW_BYTES ? 0 : getHeadroomFraction();
         BacklogSize limit = backlog.getBaseLimit();
         double heapBytes = fraction * limit.bytes() / 2;
-        return LogVolume.newBuilder()
-                .setRowCount((long) Math.min(fraction * limit.rowCount(), heapBytes / estimator.estimateRowBytes(1, 0)))
-                .setExpandedBytes((long) (heapBytes / (estimator.estimateRowBytes(0, 1) + 1)))
-                .build();
+        long rowBytes = estimator.estimateRowBytes(1, 0);
+        long chunkBytes = estimateFirstChunkBytes(1);
+        double creditRowBytes = Math.max(0, creditFraction * heapBytes - chunkBytes);
+        // All shards of a silent owner share one room. Where no credit covers the chunk, each row may start a chunk.
+        long roomRowCount = (long) Math.min(
+                fraction * limit.rowCount(), heapBytes / (creditRowBytes > 0 ? rowBytes : rowBytes + chunkBytes));
+        long roomBytes = (long) (heapBytes / (estimator.estimateRowBytes(0, 1) + 1));
+        return new ShardHeadroom.Credit(
+                LogVolume.newBuilder()
+                        .setRowCount((long) Math.min(creditFraction * roomRowCount, creditRowBytes / rowBytes))
+                        .setExpandedBytes((long) (creditFraction * roomBytes))
+                        .build(),
+                LogVolume.newBuilder()
+                        .setRowCount(roomRowCount)
+                        .setExpandedBytes(roomBytes)
+                        .build());
     }
 
     /** Returns whether rows that a new owner replays from the log fit in memory. */
     boolean canLoadRows(long rowCount, long expandedBytes) {
-        return backlog.canLoadBytes(tenant, estimator.estimateRowBytes(rowCount, expandedBytes));
+        return backlog.canLoadBytes(tenant, estimateAddedBytes(rowCount, expandedBytes));
     }
 
     /** Counts rows that were logged before this node served the shard. */

@@ -6,7 +6,7 @@ import io.mergepool.protocol.LogVolume;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.bulk.BulkPreparer;
 import io.mergepool.shard.ownership.OwnedShard;
-import java.util.Map;
+import java.util.List;
 import java.util.Optional;
 
 /** Decides how many rows a stream's leader may add to one shard of this node: as credit, or as a grant for one record. */
@@ -14,16 +14,42 @@ public final class ShardHeadroom {
     private final HostContext context;
     private final OwnedShard shard;
 
+    /**
+     * @param volume what a leader may add to the shard without a grant
+     * @param room what it may add to all shards of a silent owner
+     */
+    public record Credit(LogVolume volume, LogVolume room) {}
+
+    /** The rows of one record in this shard. Their size is estimated once, so their release equals their reservation. */
+    public final class Grant {
+        private final BacklogSize size;
+        private final long firstChunkBytes;
+
+        private Grant(LogVolume volume) {
+            this.size = shard.getBacklog().estimateWriteSize(volume.getRowCount(), volume.getExpandedBytes());
+            this.firstChunkBytes = shard.getBacklog().estimateFirstChunkBytes(volume.getRowCount());
+        }
+
+        private ShardHeadroom getHeadroom() {
+            return ShardHeadroom.this;
+        }
+
+        /** Call it once, after {@link #reserveRows} has succeeded. */
+        public void releaseRows() {
+            shard.getBacklog().addReservedSize(BacklogSize.ZERO.subtractSize(size));
+        }
+    }
+
     ShardHeadroom(HostContext context, OwnedShard shard) {
         this.context = context;
         this.shard = shard;
     }
 
-    /** Returns how much the shard's tenant may add to the node's backlog. */
-    public LogVolume computeCredit() {
+    /** @param creditFraction this shard's part of what its tenant may add to the node's backlog */
+    public Credit computeCredit(double creditFraction) {
         return shard.getApplier().isBehind()
-                ? LogVolume.getDefaultInstance()
-                : shard.getBacklog().computeCredit();
+                ? new Credit(LogVolume.getDefaultInstance(), LogVolume.getDefaultInstance())
+                : shard.getBacklog().computeCredit(creditFraction);
     }
 
     /** Returns false while a demand has to wait for the shard to catch up. */
@@ -31,23 +57,27 @@ public final class ShardHeadroom {
         return !shard.getApplier().isBehind();
     }
 
+    /** Returns an unreserved grant. */
+    public Grant createGrant(LogVolume volume) {
+        return new Grant(volume);
+    }
+
     /**
-     * Reserves all of {@code volumes} as one write, or returns its refusal and reserves nothing.
+     * Reserves all of {@code grants} as one write, or returns its refusal and reserves nothing.
      *
-     * @param volumes of shards of one tenant, for which {@link #canAnswerDemand} was true in this task of the event loop
+     * @param grants of shards of one tenant, for which {@link #canAnswerDemand} was true in this task of the event loop
      */
-    public static Optional<MergepoolException> reserveRows(Map<ShardHeadroom, LogVolume> volumes) {
-        BacklogSize writeSize = volumes.entrySet().stream()
-                .map(entry -> entry.getKey().estimateSize(entry.getValue()))
-                .reduce(BacklogSize.ZERO, BacklogSize::addSize);
-        for (ShardHeadroom headroom : volumes.keySet()) {
-            Optional<MergepoolException> refusal = headroom.findRefusal(writeSize);
+    public static Optional<MergepoolException> reserveRows(List<Grant> grants) {
+        BacklogSize writeSize = grants.stream().map(grant -> grant.size).reduce(BacklogSize.ZERO, BacklogSize::addSize);
+        long firstChunkBytes =
+                grants.stream().mapToLong(grant -> grant.firstChunkBytes).sum();
+        for (Grant grant : grants) {
+            Optional<MergepoolException> refusal = grant.getHeadroom().findRefusal(writeSize, firstChunkBytes);
             if (refusal.isPresent()) {
                 return refusal;
             }
         }
-        volumes.forEach(
-                (headroom, volume) -> headroom.shard.getBacklog().addReservedSize(headroom.estimateSize(volume)));
+        grants.forEach(grant -> grant.getHeadroom().shard.getBacklog().addReservedSize(grant.size));
         return Optional.empty();
     }
 
@@ -55,21 +85,13 @@ public final class ShardHeadroom {
         return shard.getBulkPreparer();
     }
 
-    public void releaseRows(LogVolume volume) {
-        shard.getBacklog().addReservedSize(BacklogSize.ZERO.subtractSize(estimateSize(volume)));
-    }
-
-    private BacklogSize estimateSize(LogVolume volume) {
-        return shard.getBacklog().estimateWriteSize(volume.getRowCount(), volume.getExpandedBytes());
-    }
-
     /** Returns, and counts, the error for a write to this shard that adds {@code writeSize} to the node's backlog. */
-    Optional<MergepoolException> findRefusal(BacklogSize writeSize) {
+    Optional<MergepoolException> findRefusal(BacklogSize writeSize, long firstChunkBytes) {
         Optional<MergepoolException> refusal = shard.getLog()
                 .findStoreRefusal()
                 .map(cause ->
                         new MergepoolException(ErrorCode.UNAVAILABLE, "The object store refuses writes: " + cause))
-                .or(() -> shard.getBacklog().findRefusal(writeSize));
+                .or(() -> shard.getBacklog().findRefusal(writeSize, firstChunkBytes));
         refusal.ifPresent(_ -> context.metrics.refusedWrites.increment());
         return refusal;
     }

@@ -30,7 +30,7 @@ public final class ShardWriter {
     /** Logs the sequence up to which tombstones have expired. Completes, on any thread, when the batch is published. */
     CompletableFuture<Void> appendEmptyBatch() {
         Optional<MergepoolException> refusal = shard.isServing()
-                ? headroom.findRefusal(shard.getBacklog().estimateWriteSize(0, 0))
+                ? headroom.findRefusal(shard.getBacklog().estimateWriteSize(0, 0), 0)
                 : Optional.of(context.createNotOwnerError(shard.getId()));
         if (refusal.isPresent()) {
             return CompletableFuture.failedFuture(refusal.get());

@@ -2,6 +2,7 @@ package io.mergepool.shard.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.testsupport.ExpectedFailure;
@@ -53,6 +54,25 @@ class BacklogTest {
         assertThat(registry.counter("mergepool.tenant.refusals", "tenant", "large", "cause", expectedCause)
                         .count())
                 .isEqualTo(1);
+    }
+
+    private Optional<ErrorCode> findChunkRefusal(TenantUsage tenant, long chunkBytes) {
+        return backlog.findRefusal(
+                        backlog.addShard(ShardId.getDefaultInstance(), tenant),
+                        new BacklogSize(1, chunkBytes, 0),
+                        chunkBytes)
+                .map(MergepoolException::getCode);
+    }
+
+    @Test
+    void limitsChunksOfOversizedWriteByHeap() {
+        assertThat(findChunkRefusal(large, 2500)).isEmpty();
+        assertThat(findChunkRefusal(large, 2600)).contains(ErrorCode.QUERY_LIMIT_EXCEEDED);
+
+        backlog.addSize(small, new BacklogSize(1, 800, 0), true);
+
+        assertThat(findChunkRefusal(large, 2500)).contains(ErrorCode.RETRY_LATER);
+        assertThat(findChunkRefusal(large, 1700)).isEmpty();
     }
 
     @Test
