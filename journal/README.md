@@ -7,6 +7,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 
 - [A log for the group](group-log.md)
 - [Copies and identity of the log's objects](log-object-copies.md)
+- [Positions that identify their history](log-continuity.md)
 - [Group commit](group-commit.md)
 - [One log stream for each tenant](home-streams.md)
 - [Atomic admission of blind writes](atomic-admission.md)

@@ -25,6 +25,8 @@ The record also elects the leader, so a copy must not allow two winners.
 
 A first design let the second write replace any lower version. That is wrong without any loss: if two claimants each fail to read a different object, each overwrites the other's first write, and both win. So the second write replaces only what the edit builds on. A claim from the copy skips 2^20 versions, because claims that reached only the lost original may still be on their way to the copy.
 
+An object whose reads fail three times at first counted as lost. A random seed then rolled back the original while reads of the copy failed, and the claim overwrote the only current record. Now an unreadable object counts as lost at once only if its size and checksum are those of the other, and otherwise after 90 failed reads. Other seeds showed that nothing replaced the lost record of a stream without shards.
+
 The claim itself could skip the copy, which would save one PUT in a failover. It does not, because a new stream's first leader could then be replaced without a fence.
 
 ## A slot beside a fence

@@ -8,8 +8,10 @@ Found by an independent model tester.
 
 **Fix.** The procedure stops the storage nodes first. Owner appends now carry `next_slot`, as fetches do. While the highest such value is beyond the open slot, the leader declines the shard's direct appends and, after confirming its term, fails its owner appends with `CORRUPT_DATA`. An intact log cannot cause that error, because all slots below an owner's position were committed. In three runs on real processes, the first write after the recovery failed with it.
 
-**A new leader** at first accepted writes for a silent owner before it knew the position. It now asks every member for its shards' positions and its catalog version while it waits for the previous lease, and reads the manifest of a shard that nobody has reported before that shard's first write. The manifest alone would miss a flush that lands later, and the members alone would miss a dead owner. An owner that does not answer in time and has not flushed can still lose the writes below its position.
+**A new leader** at first accepted writes for a silent owner before it knew the position. It now asks every member for its shards' positions and its catalog version while it waits for the previous lease, and reads the manifest of a shard that nobody has reported before that shard's first write. The manifest alone would miss a flush that lands later, and the members alone would miss a dead owner.
+
+**A paused owner** answers no leader, so writes below its position are acknowledged. It used to skip them. Its position now [names its history](../log-continuity.md), and the leader refuses it. The owner then releases the shard without a flush, and the next claim replays the new writes. If it has flushed first, the shard fails with `CORRUPT_DATA`, and the log keeps those writes.
 
 **Cost.** One integer in each owner append, and one map lookup for each fetched position. For each change of leader: one call to each member, and one manifest read before the first write to each shard of a dead owner.
 
-**Test.** `LogRollbackTest`. Its `acknowledgesNoWriteBelowPositionOfPausedOwner` is an expected failure.
+**Test.** `LogRollbackTest`. For the paused owner, `pausedOwnerReloadsInsteadOfSkippingWrites` and `failsShardWhoseManifestWouldSkipWrites`.

@@ -13,7 +13,8 @@ reserve, still take none of it.
 **Rejected.** A flush that waits for the record: `TRUNCATE` flushes first, so it would stop working in a full store.
 
 **Remains.** A manifest has no record from an upgrade on a full store until its first such swap, or any swap once there is space. It has none either if the
-reserve is exhausted. Nothing durable then tells a rollback from the current state, and refusing the swap would stop queries and drops.
+reserve is exhausted. Refusing the swap would stop queries and drops. From the shard's first flush in format version 5 on, the log's
+[count of its changes](../log-continuity.md) proves such a rollback.
 
 **Cost.** One small object of the reserve for each shard that has just stored a delta file there, or frees a file.
 

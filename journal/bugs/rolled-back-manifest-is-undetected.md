@@ -10,14 +10,15 @@ replaced by the version from before the second flush. The next owner returned on
 **Fix.** Each swap is followed by a write of the shard's version record, and takes effect only then. A claim that finds an older
 manifest fails with `CORRUPT_DATA` and writes nothing, so restoring the manifest is enough. An owner that is still running replaces
 a rolled-back or missing manifest with its next swap; before, its node exited. A shard of an earlier release gets its record at its
-first claim. A rollback of both objects is not detected: it is to them what a
-restored backup is, and a further record would only move the case to the rollback of three.
+first claim.
 
-**Rejected.** A comparison with the flush position in the log misses a truncation and a change of stream, and it would come after
-the claim has overwritten the manifest.
+**A rollback of both objects** is proved by the log, which [counts the shard's changes](../log-continuity.md). A comparison with the log's
+flush position was rejected at first, because it missed truncations and changes of stream. Truncations are now logged and counted, and
+streams are fixed. The check comes after the claim has written the manifest, so restoring the later manifest may not be enough. No file
+is deleted. A manifest from before format version 5 has no count.
 
 **Cost.** One more PUT after each swap, so a claim, release, flush or install takes one store latency longer. A claim needs one more
 GET, in parallel. One more small object remains for each dropped shard.
 
 **Test.** `LogDamageTest.reportsRolledBackManifest`, no longer an expected failure, and the six tests after it. The simulation rolls
-manifests back at random, and five rules have a removal.
+manifests back at random, and five rules have a removal. For both objects, `reportsManifestThatIsRolledBackWithItsVersionRecord` and the three after it.

@@ -396,8 +396,13 @@ final class BucketChecker implements SimulatedBucket.Listener {
             return isRecord;
         }
         String recordKey = key.replaceFirst("/(slots|copies|index|catalog)/.*", "/leader");
-        long startSlot = StoredMessages.decodeMessage(
-                        recordKey, bucket.readObject(recordKey).orElseThrow(), StreamRecord.parser())
+        Optional<byte[]> record =
+                bucket.readObject(recordKey).filter(body -> !StoredMessages.isDamaged(recordKey, body));
+        if (record.isEmpty()) {
+            // No leader has replaced the damaged record yet.
+            return false;
+        }
+        long startSlot = StoredMessages.decodeMessage(recordKey, record.get(), StreamRecord.parser())
                 .getStartSlot();
         if (key.contains("/index/") || key.contains("/catalog/")) {
             return bucket.listKeys(key.replaceFirst("/(index|catalog)/.*", "/slots/")).stream()

@@ -14,6 +14,7 @@ import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.protocol.LogSlot;
+import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StreamRecord;
 import io.mergepool.protocol.WalObject;
@@ -149,17 +150,50 @@ class LogDamageTest {
         assertFailsOnNewNode(key);
     }
 
-    @Test
-    @ExpectedFailure("No other object records the manifest's version")
-    void reportsManifestThatIsRolledBackWithItsVersionRecord() {
-        byte[] earlierManifest = flushTwice();
+    /** Waits until the log is trimmed, kills the owner, and leaves {@code earlierManifest} without a version record. */
+    private void assertRollbackWithVersionRecordFails(byte[] earlierManifest) {
         simulator.advanceTime(ScriptedCluster.COLLECTION_DURATION);
         script.owner.process.kill();
         bucket.removeListener(script.cluster.bucketChecker);
+        List<String> fileNames = script.listStoredFiles();
         script.putObject(MANIFEST_KEY, earlierManifest);
         deleteObjects(List.of(BucketLayout.getManifestVersionKey(SHARD)));
 
         assertFailsOnNewNode(MANIFEST_KEY);
+        assertThat(script.listStoredFiles()).containsAll(fileNames);
+    }
+
+    @DetectsRemoval(SafetyRule.OWNER_COUNTS_CHANGES)
+    void reportsManifestThatIsRolledBackWithItsVersionRecord() {
+        assertRollbackWithVersionRecordFails(flushTwice());
+    }
+
+    @Test
+    void reportsManifestFromBeforePartitionDropWithoutVersionRecord() {
+        script.upsertRows(1, 1, 17);
+        script.requestCompaction(false);
+        byte[] earlierManifest = bucket.readObject(MANIFEST_KEY).orElseThrow();
+        script.dropPartitions(OptionalLong.of(0));
+
+        assertRollbackWithVersionRecordFails(earlierManifest);
+    }
+
+    /** The next claim has the attachment of the last owner, whose entries the leader takes its own for. */
+    @DetectsRemoval(SafetyRule.LEADER_COMPARES_CHANGE_COUNT)
+    void reportsManifestOfPreviousEpochWithoutVersionRecord() {
+        reportsManifestOfEarlierEpochWithoutVersionRecord(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void reportsManifestOfEarlierEpochWithoutVersionRecord(int restartCount) {
+        byte[] earlierManifest = bucket.readObject(MANIFEST_KEY).orElseThrow();
+        for (int index = 0; index < restartCount; index++) {
+            script.restartOwner();
+        }
+        flushTwice();
+
+        assertRollbackWithVersionRecordFails(earlierManifest);
     }
 
     @Test
@@ -172,7 +206,6 @@ class LogDamageTest {
     }
 
     @Test
-    @ExpectedFailure("A swap takes effect without a version record while the store refuses to create one")
     void reportsManifestThatIsRolledBackBeforeFullStoreAcceptsItsVersionRecord() {
         String versionKey = BucketLayout.getManifestVersionKey(SHARD);
         simulator.waitForResult(script.owner.host.stop());
@@ -471,6 +504,10 @@ class LogDamageTest {
         script.upsertRows(1, 1);
         script.requestCompaction(false);
         script.owner.process.kill();
+        // A later manifest proves the loss in two more ways.
+        Manifest.Builder manifest = script.getManifest().toBuilder().clearLogChangeCount();
+        manifest.getLogBuilder().clearHistoryId();
+        script.putObject(MANIFEST_KEY, StoredMessages.encodeVersion4Message(manifest.build()));
         deleteObjects(bucket.listKeys(BucketLayout.getStreamPrefix(SimulatedCluster.GROUP_NAME, 0)));
 
         assertFailsOnNewNode(RECORD_KEY);

@@ -261,6 +261,35 @@ class LogObjectLossTest {
         script.verifyRows();
     }
 
+    @DetectsRemoval(SafetyRule.UNREADABLE_RECORD_MATCHES_ITS_COPY)
+    void keepsCopyWhoseReadsFailBesideRolledBackRecord() {
+        byte[] earlierRecord = readBody(RECORD_KEY);
+        script.restartOwner();
+        script.upsertRows(1, 1);
+        script.owner.process.kill();
+        script.putObject(RECORD_KEY, earlierRecord);
+        AtomicInteger readCount = new AtomicInteger();
+        bucket.setFaultScript(request -> request.operation() == Operation.GET
+                        && request.key().equals(LogDamage.RECORD_COPY_KEY)
+                        && readCount.incrementAndGet() <= 30
+                ? Fault.FAIL
+                : Fault.NONE);
+
+        script.restartOwner();
+
+        script.verifyRows();
+    }
+
+    @Test
+    void replacesLostRecordOfStreamWithoutShards() {
+        simulator.waitForResult(script.owner.host.dropShard(SHARD));
+        deleteObject(RECORD_KEY);
+
+        simulator.advanceTime(COLLECTION_DURATION.multipliedBy(2));
+
+        assertThat(readBody(RECORD_KEY)).isEqualTo(readBody(LogDamage.RECORD_COPY_KEY));
+    }
+
     /** The previous recovery has ended between its fences and its segment. */
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "UNREADABLE_BODY")

@@ -11,6 +11,7 @@ import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
 import io.mergepool.simulation.SimulatedBucket.Request;
 import io.mergepool.testsupport.DetectsRemoval;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -64,6 +65,8 @@ class LogReplayTest {
         releaseShardWithOldRow();
         List<Long> readSlots = recordSlotReads();
 
+        // The leader reads ahead for a shard whose owner is silent.
+        simulator.advanceTime(Duration.ofMillis(1500));
         script.acquireOnNewNode("second");
 
         assertThat(readSlots).isEmpty();

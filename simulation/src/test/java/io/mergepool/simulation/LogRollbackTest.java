@@ -13,12 +13,14 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.store.StoredMessages;
 import io.mergepool.testsupport.DetectsRemoval;
-import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log stream is rolled back, so that it ends before the {@code next_slot} of a shard's manifest or owner. */
 class LogRollbackTest {
@@ -153,13 +155,66 @@ class LogRollbackTest {
         assertWriteIsRefused();
     }
 
-    @Test
-    @ExpectedFailure("A new leader cannot learn the position of an owner that does not answer and has not flushed")
-    void acknowledgesNoWriteBelowPositionOfPausedOwner() {
-        rollBackLogUnderUnflushedOwner().process.pause(false);
+    /** Pauses the owner for less than its lease, and logs {@code slotCount} writes of new keys below and beyond its position. */
+    private SimulatedNode writeBelowPositionOfPausedOwner(int slotCount) {
+        SimulatedNode owner = rollBackLogUnderUnflushedOwner();
+        owner.process.pause(false);
         script.createShard(OTHER_SHARD, "tenant");
+        script.expectedRows.clear();
+        for (long id = 100; id < 100 + slotCount; id++) {
+            simulator.waitForResult(script.commitRows(script.createUpserts(2, id)));
+            script.expectedRows.put(id, new TestTable.Row(2, 0));
+        }
+        return owner;
+    }
 
-        assertWriteIsRefused();
+    @DetectsRemoval(SafetyRule.POSITION_NAMES_ITS_HISTORY)
+    void skipsNoWriteAlthoughBothHistoriesHaveEqualCounts() {
+        pausedOwnerReloadsInsteadOfSkippingWrites(LOST_SLOT_COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, LOST_SLOT_COUNT + 5})
+    void pausedOwnerReloadsInsteadOfSkippingWrites(int slotCount) {
+        script.owner = writeBelowPositionOfPausedOwner(slotCount);
+        bucket.setFaultScript(
+                request -> request.key().endsWith(".delta") ? SimulatedBucket.Fault.FAIL : SimulatedBucket.Fault.NONE);
+        script.owner.process.resume();
+
+        assertThatThrownBy(() -> simulator.waitForResult(script.owner.host.awaitAcknowledgedWrites(List.of(SHARD))))
+                .isInstanceOf(MergepoolException.class);
+        assertThatThrownBy(script::queryRows).hasMessageContainingAll(LogDamage.RECORD_KEY, "was rolled back");
+
+        bucket.releaseHeldRequests();
+        acquireShardRepeatedly();
+        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
+    }
+
+    /** The owner flushes before it reaches the new leader, so the manifest has a position of the lost history. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, LOST_SLOT_COUNT, LOST_SLOT_COUNT + 5})
+    void failsShardWhoseManifestWouldSkipWrites(int slotCount) {
+        SimulatedNode owner = writeBelowPositionOfPausedOwner(slotCount);
+        List<String> slotKeys = bucket.listKeys(LogDamage.SLOT_PREFIX);
+        script.cluster.network.blockLink("second", "third");
+        bucket.setFaultScript(request ->
+                request.processName().equals("second") && request.key().contains("/wal/")
+                        ? SimulatedBucket.Fault.FAIL
+                        : SimulatedBucket.Fault.NONE);
+        owner.process.resume();
+        String manifestKey = BucketLayout.getManifestKey(SHARD);
+        script.waitUntil(() -> StoredMessages.decodeMessage(
+                                manifestKey, bucket.readObject(manifestKey).orElseThrow(), Manifest.parser())
+                        .getFlushedSequence()
+                > 0);
+        owner.process.kill();
+        for (int id = 0; id < 2 * LOST_SLOT_COUNT; id++) {
+            simulator.waitForResult(
+                    script.owner.writer.writeRows(OTHER_SHARD, BatchCodec.encode(script.createUpserts(1, id)), null));
+        }
+
+        assertRollbackIsReported();
+        assertThat(bucket.listKeys(LogDamage.SLOT_PREFIX)).contains(slotKeys.getLast());
     }
 
     @DetectsRemoval(SafetyRule.NEW_LEADER_READS_MANIFEST_OF_SILENT_OWNER)

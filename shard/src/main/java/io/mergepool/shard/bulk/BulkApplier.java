@@ -93,7 +93,7 @@ public final class BulkApplier implements ShardLog.Subscriber {
         } else {
             shard.getBulkPreparer()
                     .commitFiles(manifest ->
-                            StoredManifest.setNextSlot(BulkManifests.commitReservation(manifest), nextSlot));
+                            shard.getLog().setManifestPosition(BulkManifests.commitReservation(manifest), nextSlot));
         }
     }
 

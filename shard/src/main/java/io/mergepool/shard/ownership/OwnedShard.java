@@ -290,6 +290,9 @@ public final class OwnedShard {
     public void handleDamage(Throwable error) {
         LOGGER.error("Releasing {}: {}", StoredManifest.describeShard(getManifest()), error.getMessage());
         shardSet.unreadableShards.recordFailure(id, StoredManifest.describeShard(getManifest()), error);
+        if (getLog().isDiscontinuous()) {
+            flusher.cancelFlushes();
+        }
         var _ = releaseShard();
     }
 

@@ -113,7 +113,7 @@ public record StoredManifest(Manifest manifest, String etag, StoredManifestVersi
     public static CompletableFuture<Void> createManifest(RetryingStore store, Manifest manifest) {
         String key = BucketLayout.getManifestKey(manifest.getShard());
         byte[] body = StoredMessages.encodeMessage(
-                key, manifest.toBuilder().setVersion(1).build());
+                key, manifest.toBuilder().setVersion(1).setLogChangeCount(0).build());
         return store.createUnlessRefused(key, body, TransferClass.CRITICAL).thenAccept(result -> {
             if (result.isEmpty()) {
                 throw new MergepoolException(
@@ -228,15 +228,10 @@ public record StoredManifest(Manifest manifest, String etag, StoredManifestVersi
         return result.build();
     }
 
-    public static Manifest setNextSlot(Manifest manifest, long nextSlot) {
-        return manifest.toBuilder()
-                .setLog(manifest.getLog().toBuilder().setNextSlot(nextSlot))
-                .build();
-    }
-
     /** {@code manifest} must cover every entry that the shard has in its previous stream, if any. */
     static Manifest joinStream(Manifest manifest, int streamIndex) {
-        return manifest.toBuilder()
+        Manifest.Builder result = manifest.toBuilder();
+        return (manifest.hasLog() ? result.clearLogChangeCount() : result)
                 .setLog(ShardLogState.newBuilder()
                         .setStreamIndex(streamIndex)
                         .setGeneration(manifest.getLog().getGeneration() + 1))

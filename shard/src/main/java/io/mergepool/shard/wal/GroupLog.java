@@ -229,7 +229,7 @@ public final class GroupLog implements TenantCatalogs {
     /** A missing or damaged record fails only the shards of its stream. */
     private CompletableFuture<?> checkStream(String prefix) {
         return StoredStream.readRecord(context.store, prefix)
-                .handle((stream, error) -> error == null && stream.etag() != null)
+                .handle((stream, error) -> error == null && stream.hasRecord())
                 .thenCompose(hasRecord -> hasRecord && SafetyRule.NODE_CHECKS_STREAM_RECORDS_AT_START.isEnforced()
                         ? StoredStream.readCheckedStream(context.store, prefix)
                         : CompletableFuture.completedFuture(null));
@@ -244,10 +244,15 @@ public final class GroupLog implements TenantCatalogs {
 
     private void checkLeader(int streamIndex) {
         context.handleResult(
-                context.store.get(StoredStream.getRecordKey(
-                        BucketLayout.getStreamPrefix(context.configuration.groupName(), streamIndex))),
-                record -> record.ifPresent(
-                        _ -> getFollower(streamIndex).connection.checkLeader()));
+                StoredStream.readRecord(
+                                context.store,
+                                BucketLayout.getStreamPrefix(context.configuration.groupName(), streamIndex))
+                        .handle((stream, error) -> error == null && stream.hasRecord()),
+                hasRecord -> {
+                    if (hasRecord) {
+                        getFollower(streamIndex).connection.checkLeader();
+                    }
+                });
     }
 
     /** Returns an upper bound on the rows that leaders have acknowledged for this node's shards, and that it has yet to fetch. */

@@ -69,7 +69,10 @@ final class SectionDelivery {
     }
 
     LogResponse.Builder answerFetch(LogFetch fetch) {
-        LogResponse.Builder response = LogResponse.newBuilder().setCommittedEndSlot(committedEndSlot);
+        LogResponse.Builder response = LogResponse.newBuilder()
+                .setCommittedEndSlot(committedEndSlot)
+                .setHistoryId(
+                        term.getStream().record().getSegmentsList().getLast().getHistoryId());
         long remainingBytes = TARGET_RESPONSE_BYTES;
         for (FetchPosition position : fetch.getPositionsList()) {
             StreamShard shard = shards.get(position.getShard());
@@ -77,7 +80,7 @@ final class SectionDelivery {
                     || shard.attachment != position.getAttachment()
                     || !shard.hasContinuousEntries(position.getNextSlot())) {
                 response.addEndSlots(NOT_ATTACHED);
-            } else {
+            } else if (!PositionCheck.refusePosition(term, shard, position, response)) {
                 recordPosition(shard, position);
                 shard.ownerId = fetch.getOwnerId();
                 shard.ownerAddress = fetch.getOwnerAddress();

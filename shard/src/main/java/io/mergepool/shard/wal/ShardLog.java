@@ -73,6 +73,8 @@ public final class ShardLog {
     private long generation;
     private long attachment;
     private long nextSlot;
+    private LogContinuity continuity;
+    private boolean isDiscontinuous;
     private LogVolume receivedVolume = LogVolume.getDefaultInstance();
     private long lastAppendNumber;
 
@@ -100,6 +102,7 @@ public final class ShardLog {
         this.groupLog = groupLog;
         this.id = manifest.getShard();
         this.subscriber = subscriber;
+        this.continuity = new LogContinuity(manifest);
         this.follower = groupLog.getFollower(manifest.getLog().getStreamIndex());
     }
 
@@ -160,6 +163,7 @@ public final class ShardLog {
         nextSlot = SafetyRule.REPLAY_STARTS_AT_FLUSHED_POSITION.isEnforced()
                 ? manifest.getLog().getNextSlot()
                 : 0;
+        continuity = new LogContinuity(manifest);
         receivedVolume = LogVolume.getDefaultInstance();
         lastAppendNumber = 0;
         inFlightAppendCount = 0;
@@ -217,7 +221,12 @@ public final class ShardLog {
         if (isDetached) {
             pending.receipt().completeExceptionally(context.createNotOwnerError(id));
         } else {
-            pending.entry().setGeneration(lastAppendNumber == 0 ? generation : 0);
+            if (lastAppendNumber == 0) {
+                pending.entry()
+                        .setGeneration(generation)
+                        .setFlushedSlot(nextSlot)
+                        .setFlushedChangeCount(continuity.getFlushedChangeCount());
+            }
             pending.entry().setAttachment(attachment).setAppendNumber(++lastAppendNumber);
             pendingEntries.add(pending);
             if (!isResending) {
@@ -253,7 +262,8 @@ public final class ShardLog {
                         .setOwnerAppend(OwnerAppend.newBuilder()
                                 .setShard(id)
                                 .addAllEntries(entries)
-                                .setNextSlot(nextSlot))),
+                                .setNextSlot(nextSlot)
+                                .setHistoryId(continuity.getHistoryId()))),
                 _ -> {
                     if (hasAttachment(lastEntry.getAttachment())) {
                         handleStoredAppend(lastEntry.getAppendNumber());
@@ -378,6 +388,7 @@ public final class ShardLog {
                         SafetyRule.ONLY_FLUSHED_SLOTS_ARE_TRIMMED.isEnforced()
                                 ? Math.min(nextSlot, subscriber.findOldestUnflushedSlot())
                                 : nextSlot);
+        continuity.addToPosition(position);
         if (includesCredit) {
             findHeadroom()
                     .map(headroom -> headroom.computeCredit(creditFraction))
@@ -391,11 +402,40 @@ public final class ShardLog {
         return position.build();
     }
 
-    /** @param sections all of the shard's from the fetched position up to {@code endSlot} */
-    void handleSections(List<LogSection> sections, long endSlot) {
-        nextSlot = Math.max(nextSlot, endSlot);
+    /** Fails the shard, whose position would skip entries of the log. */
+    void handleDiscontinuity(String message) {
+        isDiscontinuous = true;
+        handleError(new MergepoolException(ErrorCode.CORRUPT_DATA, message));
+    }
+
+    /** Returns whether a flush would store a position from which the next owner cannot continue either. */
+    public boolean isDiscontinuous() {
+        return isDiscontinuous;
+    }
+
+    /** Returns {@code manifest} with the position {@code flushedSlot}, below which it covers all entries. */
+    public Manifest setManifestPosition(Manifest manifest, long flushedSlot) {
+        return continuity.setPosition(manifest, flushedSlot);
+    }
+
+    /**
+     * Returns false, and fails the shard, if {@code sections} do not continue the earlier ones.
+     *
+     * @param sections all of the shard's from the fetched position up to {@code endSlot}
+     */
+    boolean handleSections(List<LogSection> sections, long endSlot, long historyId) {
+        for (int index = 0; index < sections.size() && !isDiscontinuous; index++) {
+            continuity.addSection(sections.get(index)).ifPresent(this::handleDiscontinuity);
+        }
+        if (isDiscontinuous) {
+            return false;
+        }
+        if (endSlot >= nextSlot) {
+            nextSlot = endSlot;
+            continuity.setHistoryId(historyId);
+        }
         if (sections.isEmpty()) {
-            return;
+            return true;
         }
         List<PendingEntry> receivedEntries = new ArrayList<>();
         for (int index = 0; index < sections.size(); index++) {
@@ -427,6 +467,7 @@ public final class ShardLog {
         }
         subscriber.applyBatches();
         receivedEntries.forEach(pending -> pending.receipt().complete(null));
+        return true;
     }
 
     /** Returns the empty range that follows all received slots. */

@@ -2,11 +2,13 @@ package io.mergepool.shard.wal;
 
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.StreamRecord;
+import io.mergepool.store.ObjectStore.ObjectAttributes;
 import io.mergepool.store.ObjectStore.StoredObject;
 import io.mergepool.store.RetryingStore;
 import io.mergepool.store.StoredMessages;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,34 +17,57 @@ import org.jspecify.annotations.Nullable;
  * @param recordKey the key of the original, to which the bytes of both objects are bound
  * @param etag null if the object is absent
  * @param content the default instance, whose version is 0, unless the object is intact
+ * @param unreadableAttributes set if the store has these, and keeps failing to return the body, which then counts as damaged
  */
-record StoredRecord(String key, String recordKey, @Nullable String etag, StreamRecord content, State state) {
+record StoredRecord(
+        String key,
+        String recordKey,
+        @Nullable String etag,
+        StreamRecord content,
+        State state,
+        @Nullable ObjectAttributes unreadableAttributes) {
     enum State {
         ABSENT,
         INTACT,
         /** Intact, and written by a release that kept no copy. */
         EARLIER_FORMAT,
-        DAMAGED,
-        /** The store has the object's metadata, and keeps failing to return its body. */
-        UNREADABLE
+        DAMAGED
     }
-
-    private static final byte[] UNREADABLE_BODY = {};
 
     /** Fails with CORRUPT_DATA only for an object of a later format version. */
     static CompletableFuture<StoredRecord> readObject(RetryingStore store, String key, String recordKey) {
-        return store.getWithFallback(key, _ -> Optional.of(UNREADABLE_BODY))
-                .thenApply(object -> decodeObject(key, recordKey, object));
+        AtomicReference<ObjectAttributes> lastAttributes = new AtomicReference<>();
+        byte[] unreadableBody = {};
+        return store.getWithFallback(key, attributes -> {
+                    lastAttributes.set(attributes);
+                    return Optional.of(unreadableBody);
+                })
+                .thenApply(object -> object.isPresent() && object.get().body() == unreadableBody
+                        ? new StoredRecord(
+                                key,
+                                recordKey,
+                                object.get().etag(),
+                                StreamRecord.getDefaultInstance(),
+                                State.DAMAGED,
+                                lastAttributes.get())
+                        : decodeObject(key, recordKey, object));
+    }
+
+    /** Returns whether this object is unreadable, and its size and checksum are not those of {@code other}. */
+    boolean mayDifferUnseen(StoredRecord other) {
+        return unreadableAttributes != null
+                && !unreadableAttributes.matchesBody(StoredMessages.encodeMessage(recordKey, other.content));
     }
 
     static StoredRecord decodeObject(String key, String recordKey, Optional<StoredObject> object) {
         if (object.isEmpty()) {
-            return new StoredRecord(key, recordKey, null, StreamRecord.getDefaultInstance(), State.ABSENT);
+            return new StoredRecord(key, recordKey, null, StreamRecord.getDefaultInstance(), State.ABSENT, null);
         }
         byte[] body = object.get().body();
         if (StoredMessages.isDamaged(recordKey, body)) {
-            State state = body == UNREADABLE_BODY ? State.UNREADABLE : State.DAMAGED;
-            return new StoredRecord(key, recordKey, object.get().etag(), StreamRecord.getDefaultInstance(), state);
+
+            return new StoredRecord(
+                    key, recordKey, object.get().etag(), StreamRecord.getDefaultInstance(), State.DAMAGED, null);
         }
         StreamRecord content = StoredMessages.decodeMessage(recordKey, body, StreamRecord.parser());
         return new StoredRecord(
@@ -50,7 +75,8 @@ record StoredRecord(String key, String recordKey, @Nullable String etag, StreamR
                 recordKey,
                 object.get().etag(),
                 content,
-                StoredMessages.isBoundToKey(body) ? State.INTACT : State.EARLIER_FORMAT);
+                StoredMessages.isBoundToKey(body) ? State.INTACT : State.EARLIER_FORMAT,
+                null);
     }
 
     /** Writes {@code next} unless the object has changed. Returns the object as it is afterwards. */

@@ -18,7 +18,6 @@ import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A stream's record and its copy, and the keys of the slots that they define. An edit takes effect once it is in both objects, so
@@ -31,6 +30,9 @@ record StoredStream(String prefix, StoredRecord original, StoredRecord copy) {
 
     /** An edit that starts from the copy skips so many versions, to be above all that only the lost original had. */
     private static final long LOST_VERSION_COUNT = 1 << 20;
+
+    /** After so many rounds of three failed reads, an object counts as lost although its checksum is not that of the other. */
+    private static final int MAX_READ_ROUND_COUNT = 30;
 
     static String getRecordKey(String prefix) {
         return prefix + "leader";
@@ -49,12 +51,6 @@ record StoredStream(String prefix, StoredRecord original, StoredRecord copy) {
         return record().getVersion() > 0;
     }
 
-    /** Returns that of the original, or null if it is absent. */
-    @Nullable
-    String etag() {
-        return original.etag();
-    }
-
     boolean hasEqualObjects() {
         return original.content().equals(copy.content());
     }
@@ -69,26 +65,34 @@ record StoredStream(String prefix, StoredRecord original, StoredRecord copy) {
 
     /** Fails with CORRUPT_DATA if one object is damaged and the other is not intact. */
     static CompletableFuture<StoredStream> readRecord(RetryingStore store, String prefix) {
+        return readRecord(store, prefix, 1);
+    }
+
+    private static CompletableFuture<StoredStream> readRecord(RetryingStore store, String prefix, int roundNumber) {
         String key = getRecordKey(prefix);
         return StoredRecord.readObject(store, key, key)
                 .thenCombine(
                         StoredRecord.readObject(store, key + ".copy", key),
                         (original, copy) -> new StoredStream(prefix, original, copy))
                 .thenCompose(stream -> {
-                    if (!stream.hasRecord() && stream.hasState(StoredRecord.State.UNREADABLE)) {
-                        return readRecord(store, prefix);
+                    // The readable object may be the earlier one.
+                    boolean mayHideEdit = stream.original.mayDifferUnseen(stream.copy)
+                            || stream.copy.mayDifferUnseen(stream.original);
+                    if (mayHideEdit
+                            && (!stream.hasRecord()
+                                    || (roundNumber < MAX_READ_ROUND_COUNT
+                                            && SafetyRule.UNREADABLE_RECORD_MATCHES_ITS_COPY.isEnforced()))) {
+                        return readRecord(store, prefix, roundNumber + 1);
                     }
-                    if (!stream.hasRecord() && stream.hasState(StoredRecord.State.DAMAGED)) {
+                    if (!stream.hasRecord()
+                            && (stream.original.state() == StoredRecord.State.DAMAGED
+                                    || stream.copy.state() == StoredRecord.State.DAMAGED)) {
                         throw new MergepoolException(
                                 ErrorCode.CORRUPT_DATA,
                                 "Log stream record %s and its copy are missing or damaged".formatted(key));
                     }
                     return CompletableFuture.completedFuture(stream);
                 });
-    }
-
-    private boolean hasState(StoredRecord.State state) {
-        return original.state() == state || copy.state() == state;
     }
 
     /** Lists the slots and their copies, and no object with another name. */

@@ -38,6 +38,11 @@ final class StreamAdmission {
 
     /** Logs each entry of an attachment once and in order, and none after the first entry of a later attachment. */
     void appendForOwner(OwnerAppend append, CompletableFuture<LogResponse> result) {
+        StreamShard shard = shards.get(append.getShard());
+        if (shard != null && append.getEntries(0).getAttachment() > shard.attachment) {
+            // The earlier owners can store their positions no more.
+            shard.ownerNextSlot = 0;
+        }
         recordOwnerPosition(append.getShard(), append.getNextSlot());
         if (hasAttachment(append.getShard())) {
             addOwnerEntries(append, result);
@@ -96,11 +101,19 @@ final class StreamAdmission {
             term.confirmDamage(() -> result.completeExceptionally(error));
             return;
         }
+        Optional<String> divergence = Optional.ofNullable(shard)
+                .flatMap(known -> PositionCheck.findDivergence(
+                        term.getStream(), known, append.getNextSlot(), append.getHistoryId()));
+        if (divergence.isPresent()) {
+            term.confirmDamage(() ->
+                    result.completeExceptionally(new MergepoolException(ErrorCode.CORRUPT_DATA, divergence.get())));
+            return;
+        }
         for (LogEntry entry : append.getEntriesList()) {
             if (shard != null
                     && entry.getAttachment() < shard.attachment
                     && SafetyRule.LATER_ATTACHMENT_FENCES_EARLIER_ONES.isEnforced()) {
-                refuseAppend(append, "it has a later attachment", result);
+                refuseEarlierAttachment(append, shard.attachment, result);
                 return;
             }
             long lastNumber = shard != null && entry.getAttachment() == shard.attachment ? shard.appendNumber : 0;
@@ -118,6 +131,23 @@ final class StreamAdmission {
             }
         }
         pipeline.runAfterCommit(() -> result.complete(LogResponse.getDefaultInstance()));
+    }
+
+    /** The owner of {@code loggedAttachment} had stored its claim, so a manifest that is read now is at least as late. */
+    private void refuseEarlierAttachment(
+            OwnerAppend append, long loggedAttachment, CompletableFuture<LogResponse> result) {
+        term.handleResult(readManifest(append.getShard()), manifest -> {
+            if (manifest.filter(
+                            current -> !current.getIsDropped() && ShardLog.getAttachment(current) < loggedAttachment)
+                    .isPresent()) {
+                result.completeExceptionally(new MergepoolException(
+                        ErrorCode.CORRUPT_DATA,
+                        "Manifest %s was rolled back: the log has its later attachment=%d"
+                                .formatted(BucketLayout.getManifestKey(append.getShard()), loggedAttachment)));
+            } else {
+                refuseAppend(append, "it has a later attachment", result);
+            }
+        });
     }
 
     private void refuseAppend(OwnerAppend append, String cause, CompletableFuture<LogResponse> result) {

@@ -245,12 +245,19 @@ final class StreamFollower {
             ShardFetch fetch = shardFetches.get(index);
             ShardLog shard = fetch.shard();
             long endSlot = response.getEndSlots(index);
-            if (endSlot == SectionDelivery.NOT_ATTACHED
-                    || !shard.hasAttachment(fetch.position().getAttachment())) {
+            if (!shard.hasAttachment(fetch.position().getAttachment())) {
+                continue;
+            }
+            if (endSlot == SectionDelivery.NOT_ATTACHED) {
+                if (response.containsSlotErrors(index)) {
+                    shard.handleDiscontinuity(response.getSlotErrorsOrThrow(index));
+                }
                 continue;
             }
             shard.issuedCredit.recordAnsweredPosition(fetch.position());
-            shard.handleSections(sections.get(shard.getId()), endSlot);
+            if (!shard.handleSections(sections.get(shard.getId()), endSlot, response.getHistoryId())) {
+                continue;
+            }
             shard.finishPositionWaits();
             shard.confirmReads(
                     SafetyRule.READ_WAITS_FOR_LATER_FETCH.isEnforced() ? fetch.reads() : shard.listWaitingReads(),

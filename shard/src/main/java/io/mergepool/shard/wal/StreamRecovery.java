@@ -2,6 +2,7 @@ package io.mergepool.shard.wal;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -82,9 +83,22 @@ final class StreamRecovery {
     private CompletableFuture<Result> startSegment(long endSlot) {
         IndexCheckpointer indexCheckpointer = new IndexCheckpointer(term, lastSlots);
         return completeAdoptedSlots(endSlot)
-                .thenCompose(_ -> term.editRecord(record -> record.addSegments(
-                        LogSegment.newBuilder().setTerm(term.number).setFirstSlot(endSlot))))
+                .thenCompose(_ -> term.editRecord(record -> record.addSegments(LogSegment.newBuilder()
+                        .setTerm(term.number)
+                        .setFirstSlot(endSlot)
+                        .setHistoryId(createHistoryId()))))
                 .thenApply(_ -> new Result(replaySlots(), indexCheckpointer, catalog, endSlot));
+    }
+
+    /** A node id is unique, but after a rollback the same node may claim the same term again. */
+    private long createHistoryId() {
+        return Hashing.murmur3_128()
+                .newHasher()
+                .putUnencodedChars(term.host.nodeId)
+                .putInt(term.streamIndex)
+                .putLong(term.loop.getNanoTime())
+                .hash()
+                .asLong();
     }
 
     private CompletableFuture<Long> findEndSlot() {

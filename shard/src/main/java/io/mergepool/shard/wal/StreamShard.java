@@ -29,6 +29,7 @@ final class StreamShard {
     long endSlot;
     long rowCount;
     long expandedBytes;
+    long changeCount;
     LogVolume room = LogVolume.getDefaultInstance();
     long overcommitRowCount;
     long overcommitBytes;
@@ -61,6 +62,12 @@ final class StreamShard {
     long lastFetchNanos;
     long lastFetchAttachment;
     boolean isManifestCheckInFlight;
+
+    /** The error of the last position that does not continue the log, and whether this leader has since confirmed its term. */
+    String positionError = "";
+
+    boolean isPositionErrorConfirmed;
+
     private @Nullable SlotError slotError;
 
     StreamShard(StreamShardState state) {
@@ -74,6 +81,7 @@ final class StreamShard {
         endSlot = state.getEndSlot();
         rowCount = state.getVolume().getRowCount();
         expandedBytes = state.getVolume().getExpandedBytes();
+        changeCount = state.getVolume().getChangeCount();
         firstEditSlot = state.hasFirstEditSlot() ? OptionalLong.of(state.getFirstEditSlot()) : OptionalLong.empty();
         tombstoneHoldSlot =
                 state.hasTombstoneHoldSlot() ? OptionalLong.of(state.getTombstoneHoldSlot()) : OptionalLong.empty();
@@ -92,6 +100,7 @@ final class StreamShard {
             if (previous != null && previous.hasEditsForNextGeneration()) {
                 shard.neededSlot = previous.firstEditSlot.orElseThrow();
                 shard.endSlot = previous.endSlot;
+                shard.changeCount = previous.changeCount;
                 shard.sections.discardSections(previous.endSlot);
             }
             shards.put(id, shard);
@@ -104,6 +113,8 @@ final class StreamShard {
         if (entry.getAttachment() != 0) {
             attachment = entry.getAttachment();
             appendNumber = entry.getAppendNumber();
+            neededSlot = Math.max(neededSlot, entry.getFlushedSlot());
+            changeCount = Math.max(changeCount, entry.getFlushedChangeCount());
             firstEditSlot = OptionalLong.empty();
         } else if (ShardLog.isTableEdit(entry) && firstEditSlot.isEmpty()) {
             firstEditSlot = OptionalLong.of(slot);
@@ -119,6 +130,7 @@ final class StreamShard {
             neededSlot = slot;
         }
         endSlot = slot + 1;
+        changeCount += LogContinuity.isChange(entry) ? 1 : 0;
         rowCount += entry.getRowCount();
         expandedBytes += entry.getExpandedBytes();
     }
@@ -228,6 +240,7 @@ final class StreamShard {
         return LogVolume.newBuilder()
                 .setRowCount(rowCount)
                 .setExpandedBytes(expandedBytes)
+                .setChangeCount(changeCount)
                 .build();
     }
 

@@ -83,7 +83,13 @@ final class StreamTrimmer {
                 boolean hasLaterGeneration = manifest.getLog().getGeneration() > shard.generation;
                 if (manifest.getIsDropped() || (hasLaterGeneration && !shard.hasEditsForNextGeneration())) {
                     admission.removeShard(shard);
-                } else if (!hasLaterGeneration) {
+                } else if (!hasLaterGeneration
+                        && PositionCheck.findDivergence(
+                                        term.getStream(),
+                                        shard,
+                                        manifest.getLog().getNextSlot(),
+                                        manifest.getLog().getHistoryId())
+                                .isEmpty()) {
                     shard.recordManifestPosition(manifest.getLog().getNextSlot());
                 }
             });

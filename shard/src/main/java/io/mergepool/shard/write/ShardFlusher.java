@@ -366,11 +366,12 @@ public final class ShardFlusher {
                 .build();
         shard.getManifestWriter()
                 .editManifest(
-                        manifest -> StoredManifest.setNextSlot(
-                                applyBulkEdits(TombstoneRetention.recordFlush(
-                                        LedgerStates.setLedger(addFile.apply(manifest), ledger),
-                                        flushingCommits.getLast().expiredSequence())),
-                                flushingCommits.getLast().position().endSlot()),
+                        manifest -> shard.getLog()
+                                .setManifestPosition(
+                                        applyBulkEdits(TombstoneRetention.recordFlush(
+                                                LedgerStates.setLedger(addFile.apply(manifest), ledger),
+                                                flushingCommits.getLast().expiredSequence())),
+                                        flushingCommits.getLast().position().endSlot()),
                         () -> {
                             shard.getCollector()
                                     .addCandidates(shard.getLedger().commitCheckpoint(ledger, listFlushingRequests()));
