@@ -6,6 +6,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.EventLoop;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.merge.MergeBudget;
 import io.mergepool.protocol.Assignment;
 import io.mergepool.protocol.AssignmentEnd;
 import io.mergepool.protocol.AttemptGrant;
@@ -214,7 +215,8 @@ final class Attempt {
         mergeGrant
                 .getSpecificationBuilder()
                 .setWritesVersion2Files(grant.getFormatVersion() <= StoredMessages.MIN_MERGE_OUTPUT_FORMAT_VERSION)
-                .setWritesVersion3Files(grant.getFormatVersion() == 4);
+                .setWritesVersion3Files(grant.getFormatVersion() == 4)
+                .setIsOverlapped(isOverlapped);
         merge = runner.startMerge(mergeGrant.build(), requireNonNull(lease));
         var _ = merge.getFinalUploadStart().thenRunAsync(this::announceEnd, loop);
         handleOnLoop(merge.getResult(), this::reportResult, this::reportError);
@@ -323,7 +325,12 @@ final class Attempt {
                 || error.getCode() == ErrorCode.UNAVAILABLE
                 || error.getCode() == ErrorCode.RETRY_LATER
                 || isExecutorDenied(error);
-        if (isTransient) {
+        if (error.getCause() instanceof MergeBudget.ExceededException exceeded) {
+            LOGGER.info("Returning a job that is not short: {}, cause={}", describeAttempt(), exceeded.getMessage());
+            reportAndRelease(
+                    createReport(ReportAttemptRequest.Outcome.INTERRUPTED, checkpoint, ""),
+                    AssignmentEnd.Reason.NEEDS_SLOT);
+        } else if (isTransient) {
             if (!isFenced) {
                 LOGGER.warn("Attempt interrupted: {}, cause={}", describeAttempt(), cause);
             }

@@ -2,6 +2,7 @@ package io.mergepool.executor;
 
 import io.mergepool.format.EncodedFile;
 import io.mergepool.format.encoding.BufferPool;
+import io.mergepool.merge.MergeBudget;
 import io.mergepool.merge.MergeEnvironment;
 import io.mergepool.merge.Merger;
 import io.mergepool.protocol.AttemptGrant;
@@ -26,7 +27,6 @@ final class StoreMerge implements MergeRunner.MergeTask, MergeEnvironment {
     private final AttemptStore store;
     private final OutputUploads outputs;
     private final long deltaRowCount;
-    private final long minCounterToStop;
     private final CompletableFuture<Checkpoint> result = new CompletableFuture<>();
     private final CompletableFuture<Void> finalUploadStart = new CompletableFuture<>();
     private final long startNanos = System.nanoTime();
@@ -35,13 +35,13 @@ final class StoreMerge implements MergeRunner.MergeTask, MergeEnvironment {
     private volatile long startupMillis;
     private volatile boolean isInterrupted;
     private volatile long mergeCounter;
+    private volatile long intermediateRowCount;
     private volatile double progressFraction;
 
     StoreMerge(AttemptGrant grant, AttemptLease lease, Supplier<ObjectStore> storeSupplier, Path spillDirectory) {
         this.grant = grant;
         this.lease = lease;
         this.deltaRowCount = countDeltaRows(grant);
-        this.minCounterToStop = computeMinCounterToStop(grant);
         this.spillDirectory = spillDirectory;
         this.store = new AttemptStore(storeSupplier, lease, BUFFERS);
         this.outputs = new OutputUploads(store, grant.getCheckpoint());
@@ -73,7 +73,7 @@ final class StoreMerge implements MergeRunner.MergeTask, MergeEnvironment {
     @Override
     public MergeRunner.MergeProgress getProgress() {
         return new MergeRunner.MergeProgress(
-                mergeCounter + store.getCompletedRequestCount(),
+                mergeCounter + intermediateRowCount + store.getCompletedRequestCount(),
                 progressFraction,
                 outputs.getStoredCheckpoint(),
                 startupMillis);
@@ -137,16 +137,31 @@ final class StoreMerge implements MergeRunner.MergeTask, MergeEnvironment {
         }
         mergeCounter = counter;
         progressFraction = fraction;
-        return !isInterrupted || counter < minCounterToStop;
+        return !isInterrupted || counter < computeMinCounterToStop();
+    }
+
+    @Override
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the merge thread writes it.
+    public boolean reportIntermediateProgress(long rowCount) {
+        lease.checkValid();
+        intermediateRowCount += rowCount;
+        return !isInterrupted || mergeCounter < computeMinCounterToStop();
+    }
+
+    @Override
+    public MergeBudget getBudget() {
+        return grant.getSpecification().getIsOverlapped() ? MergeBudget.OVERLAPPED : MergeBudget.SLOT;
     }
 
     /**
-     * Every attempt sorts all delta rows before it can advance the checkpoint, so repeated preemption could prevent any
-     * progress. After the first attempt, an interrupt waits for the sort and for a quarter as many merged rows.
+     * Every attempt sorts all delta rows, and repeats the intermediate passes, before it can advance the checkpoint, so repeated
+     * preemption could prevent any progress. After the first attempt, an interrupt waits for those and for a quarter as many merged
+     * rows.
      */
-    private static long computeMinCounterToStop(AttemptGrant grant) {
-        long deltaRowCount = countDeltaRows(grant);
-        return grant.getToken().getAttemptNumber() > 1 ? deltaRowCount + deltaRowCount / 4 : 0;
+    private long computeMinCounterToStop() {
+        return grant.getToken().getAttemptNumber() > 1
+                ? deltaRowCount + Math.ceilDiv(Math.max(deltaRowCount, intermediateRowCount), 4)
+                : 0;
     }
 
     static long countDeltaRows(AttemptGrant grant) {

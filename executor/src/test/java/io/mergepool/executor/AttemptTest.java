@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.VirtualEventLoop;
+import io.mergepool.merge.MergeBudget;
 import io.mergepool.protocol.Assignment;
 import io.mergepool.protocol.AssignmentEnd.Reason;
 import io.mergepool.protocol.Checkpoint;
@@ -238,6 +239,14 @@ class AttemptTest {
         assertThat(endReasons).containsExactly(expectedReason);
         assertThat(completionCount).isOne();
         assertThat(owner.reports).isEmpty();
+    }
+
+    @Test
+    void returnsJobThatExceedsBudgetWithoutFailingIt() {
+        beginAttempt();
+        merge.result.completeExceptionally(new MergeBudget.ExceededException("Injected"));
+
+        assertEnded(Outcome.INTERRUPTED, Checkpoint.getDefaultInstance(), Reason.NEEDS_SLOT);
     }
 
     @Test

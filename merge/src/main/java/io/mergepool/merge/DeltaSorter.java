@@ -1,6 +1,5 @@
 package io.mergepool.merge;
 
-import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.EncodedFile;
 import io.mergepool.format.encoding.BytesDictionary;
@@ -15,10 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Turns delta blocks into sorted runs of bounded size. A run is an uncompressed base file with one more column: how
- * many input rows each of its rows stands for, which keeps a checkpoint's counters exact at any key.
- */
+/** Turns delta blocks into uncompressed {@link TemporaryRuns} of bounded size. */
 final class DeltaSorter {
     /** The columns of a run this small stay in the CPU's cache while they are reordered. */
     private static final int MIN_RUN_ROW_COUNT = 60_000;
@@ -61,7 +57,7 @@ final class DeltaSorter {
         this.targetRowCount = reader.getTotalRowCount() <= MAX_RUN_ROW_COUNT
                 ? MAX_RUN_ROW_COUNT
                 : Math.clamp(reader.getTotalRowCount() / TARGET_RUN_COUNT, MIN_RUN_ROW_COUNT, MAX_RUN_ROW_COUNT);
-        this.runLayout = layout.addColumn(new Column("_version_count", ColumnType.BIGINT, false));
+        this.runLayout = TemporaryRuns.createRunLayout(layout);
         this.window = new Window(layout, dictionaries);
         this.dictionaries = dictionaries;
         this.scratch = scratch;
@@ -106,21 +102,8 @@ final class DeltaSorter {
 
         Map<Integer, BytesDictionary> codeDictionaries = selectCodedColumns();
         BaseFileWriter writer = prepareWriter(codeDictionaries.keySet());
-        long pageRowCount = targetPageBytes / window.getAverageRowBytes();
-        writer.beginRows(
-                window.getKeyColumns(),
-                sorter.getSelection(),
-                0,
-                selectedCount,
-                pageRowCount,
-                window.measureUnevenRows(pageRowCount));
-        int versionCountIndex = runLayout.columns().size() - 1;
-        for (int columnIndex = 0; columnIndex < versionCountIndex; columnIndex++) {
-            writer.writeColumn(columnIndex, window.readColumn(columnIndex));
-        }
-        writer.writeColumn(versionCountIndex, versionCounts);
-        writer.endRows();
-        return new Run(writer.finishFile("(temporary run)"), writer.getLayout(), codeDictionaries);
+        TemporaryRuns.writeRows(writer, window, sorter.getSelection(), selectedCount, targetPageBytes, versionCounts);
+        return new Run(writer.finishFile(TemporaryRuns.RUN_NAME), writer.getLayout(), codeDictionaries);
     }
 
     /** Keeping the job's codes spares a run a dictionary of its own, and the merge from translating it back. */

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Orders a window's rows by key and selects the newest version of each key.
@@ -66,6 +67,18 @@ final class KeySorter {
      * @param isSorted the keys are known to be strictly ascending
      */
     int selectNewestRows(Window window, boolean isSorted) {
+        return selectNewestRows(window, isSorted, null);
+    }
+
+    /**
+     * Like {@link #selectNewestRows} for unsorted rows. Sets each selected row's element of {@code versionCounts} to the sum of
+     * the elements of all rows with its key.
+     */
+    int selectAndCountNewestRows(Window window, long[] versionCounts) {
+        return selectNewestRows(window, false, versionCounts);
+    }
+
+    private int selectNewestRows(Window window, boolean isSorted, long @Nullable [] versionCounts) {
         int rowCount = window.getRowCount();
         if (order.length < rowCount) {
             order = new int[rowCount + rowCount / 4];
@@ -74,7 +87,9 @@ final class KeySorter {
             scatteredWords = new long[order.length];
             duplicateFlags = new byte[order.length];
         }
-        int denseKeyCount = isSorted || versionColumnIndex.isPresent() ? -1 : denseKeys.selectNewestRows(window, order);
+        int denseKeyCount = isSorted || versionColumnIndex.isPresent() || versionCounts != null
+                ? -1
+                : denseKeys.selectNewestRows(window, order);
         wasDense = denseKeyCount >= 0;
         if (wasDense) {
             return denseKeyCount;
@@ -95,12 +110,28 @@ final class KeySorter {
             sortRange(
                     range[pendingLength], range[pendingLength + 1], range[pendingLength + 2], range[pendingLength + 3]);
         }
+        if (versionCounts != null) {
+            sumCountsOfEqualKeys(rowCount, versionCounts);
+        }
         if (versionColumnIndex.isPresent()) {
             return removeLateRows(window);
         }
         // A loop of its own, whose cache misses overlap.
         loadLongWords(0, rowCount, window.getSequences());
         return removeSupersededRows(rowCount);
+    }
+
+    private void sumCountsOfEqualKeys(int rowCount, long[] counts) {
+        for (int index = 1; index < rowCount; index++) {
+            if (duplicateFlags[index] != 0) {
+                counts[order[index]] += counts[order[index - 1]];
+            }
+        }
+        for (int index = rowCount - 1; index > 0; index--) {
+            if (duplicateFlags[index] != 0) {
+                counts[order[index - 1]] = counts[order[index]];
+            }
+        }
     }
 
     private int removeLateRows(Window window) {

@@ -30,6 +30,21 @@ public interface MergeEnvironment {
      */
     boolean reportProgress(long progressCounter, double progressFraction);
 
+    /**
+     * Called instead of {@link #reportProgress} during a pass that merges some inputs into a temporary run. No checkpoint
+     * preserves such a pass.
+     *
+     * @param rowCount the rows merged since the last call
+     * @return false to stop at the last checkpoint
+     */
+    default boolean reportIntermediateProgress(long rowCount) {
+        return true;
+    }
+
+    default MergeBudget getBudget() {
+        return MergeBudget.SLOT;
+    }
+
     /** Called after the merge has waited {@code waitNanos} for a read. */
     default void recordReadWait(long waitNanos) {}
 

@@ -1,5 +1,7 @@
 package io.mergepool.merge;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -36,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Deltas are first sorted into temporary runs. Runs and base files are then merged in windows of about 60,000 rows:
  * the keys are sorted into a selection of the newest rows, and each column in turn is decoded, gathered and encoded.
  * Files end, and checkpoints are cut, between windows. A small job of deltas alone is one window, and needs no runs.
+ * Where more inputs overlap than the {@link MergeBudget} allows, an {@link IntermediateMerger} first reduces their number.
  */
 public final class Merger {
     /** Applies if the specification has no target_file_bytes. */
@@ -78,7 +82,7 @@ public final class Merger {
     /**
      * @param checkpoint where to resume; the default instance starts at the beginning
      * @param outputPrefix starts the name of each output file
-     * @param spillDirectory used only if the sorted deltas exceed 96 MiB
+     * @param spillDirectory used only if the temporary runs exceed 96 MiB
      */
     public Merger(
             MergeSpecification specification,
@@ -117,6 +121,7 @@ public final class Merger {
      * Merges until the input ends or the environment asks to stop, and returns the last checkpoint. Call it once.
      *
      * @throws MergepoolException CORRUPT_DATA if an input is damaged or differs from its metadata
+     * @throws MergeBudget.ExceededException if one input is too large for the environment's budget
      */
     public Checkpoint run() {
         if (checkpoint.getIsComplete()) {
@@ -140,7 +145,7 @@ public final class Merger {
                     () -> outputPrefix + String.format(Locale.ROOT, "%06d.parquet", nextFileIndex++));
             List<SortedInput> inputs = openBaseFiles();
             if (sortDeltas(scratch, runs, inputs, outputs)) {
-                mergeWindows(inputs, outputs);
+                mergeInputs(inputs, outputs, scratch, runs);
             }
             return checkpoint.build();
         }
@@ -257,13 +262,34 @@ public final class Merger {
         return ByteString.unsignedLexicographicalComparator().compare(file.getMaxKey(), checkpoint.getNextKey()) >= 0;
     }
 
-    private void mergeWindows(List<SortedInput> inputs, OutputFiles outputs) {
-        WindowLoader loader = new WindowLoader(
-                inputs, checkpoint.getNextKey().toByteArray(), Math.min(MAX_WINDOW_BYTES, targetFileBytes));
-        // The loader drops each input, with its memory, after its last row.
-        inputs.clear();
+    private void mergeInputs(List<SortedInput> inputs, OutputFiles outputs, PageScratch scratch, TemporaryRuns runs) {
         Window window = new Window(layout, dictionaries);
         KeySorter sorter = createKeySorter();
+        WindowLoader loader = createLoader(inputs);
+        while (!mergeWindows(loader, window, sorter, outputs)) {
+            byte[] nextKey = requireNonNull(loader.getNextKey());
+            // No output is open during the passes, and an interrupt of them loses none.
+            publishCheckpoint(outputs.finishFiles(), nextKey);
+            Optional<List<SortedInput>> reducedInputs = new IntermediateMerger(
+                            window, sorter, layout, scratch, runs, environment, targetFileBytes)
+                    .reduceInputs(loader.removeRemainingInputs(), nextKey);
+            if (reducedInputs.isEmpty()) {
+                return;
+            }
+            loader = createLoader(reducedInputs.get());
+        }
+    }
+
+    private WindowLoader createLoader(List<SortedInput> inputs) {
+        return new WindowLoader(
+                inputs,
+                checkpoint.getNextKey().toByteArray(),
+                Math.min(MAX_WINDOW_BYTES, targetFileBytes),
+                environment.getBudget());
+    }
+
+    /** Returns false if the inputs that overlap at the loader's next key exceed the budget, and true at the end or a stop. */
+    private boolean mergeWindows(WindowLoader loader, Window window, KeySorter sorter, OutputFiles outputs) {
         byte[] nextKey = loader.getNextKey();
         // The remainder of a partition that has filled a file is not mixed with the next partition.
         boolean isInLargePartition = false;
@@ -271,7 +297,9 @@ public final class Merger {
             byte[] fileEndKey = isInLargePartition || outputs.getOpenBytes() >= minPartitionFileBytes
                     ? findPartitionEndKey(nextKey, findSplitKey(nextKey))
                     : findSplitKey(nextKey);
-            loader.loadWindow(window, fileEndKey);
+            if (!loader.loadWindow(window, fileEndKey)) {
+                return false;
+            }
             int keyCount = sorter.selectNewestRows(window, loader.isWindowSorted());
             int outputCount = dropTombstones(window, sorter.getSelection(), 0, keyCount, 0);
             outputs.writeRows(window, sorter.getSelection(), List.of(outputCount));
@@ -283,12 +311,13 @@ public final class Merger {
                 isInLargePartition = WindowLoader.isBelow(nextKey, fileEndKey);
                 publishCheckpoint(outputs.finishFiles(), nextKey);
                 if (shouldStop) {
-                    return;
+                    return true;
                 }
             }
         }
         loader.releaseExhaustedInputs();
         publishCheckpoint(outputs.finishFiles(), null);
+        return true;
     }
 
     private void addToCounters(MergedRange range) {

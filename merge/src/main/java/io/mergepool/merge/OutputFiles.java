@@ -36,6 +36,9 @@ final class OutputFiles {
     /** Bounds the number of open files times their column count. */
     private static final int MAX_OPEN_COLUMN_COUNT = 4096;
 
+    /** Bounds the pages times columns of all open files. Their metadata, unlike their values, does not compress. */
+    private static final int MAX_OPEN_COLUMN_PAGE_COUNT = 1 << 19;
+
     /** Identifies an open file: a key range of the window, and a group of partitions. */
     private record FileKey(int rangeIndex, int groupIndex) {}
 
@@ -198,6 +201,10 @@ final class OutputFiles {
     boolean isFull() {
         return !finishedFiles.isEmpty()
                 || getOpenBytes() >= MAX_OPEN_BYTES
+                || openFiles.values().stream()
+                                .mapToLong(file -> file.writer.countColumnPages())
+                                .sum()
+                        >= MAX_OPEN_COLUMN_PAGE_COUNT
                 || openFiles.values().stream().anyMatch(file -> file.writer.getSizeBytes() >= targetFileBytes);
     }
 

@@ -38,6 +38,11 @@ final class ReadAhead {
         this.tailOffset = size <= MAX_WHOLE_FILE_BYTES ? 0 : size - MIN_TAIL_BYTES - (size >> TAIL_FRACTION_SHIFT);
     }
 
+    /** Returns the file's size if it is read in one request, and otherwise 0. */
+    long getWholeFileBytes() {
+        return tailOffset == 0 ? file.getSize() : 0;
+    }
+
     /** Requests the end of the file, once, and returns whether it has arrived. */
     boolean requestMetadata() {
         if (tail == null) {

@@ -12,11 +12,11 @@ import io.mergepool.format.parquet.ColumnCursor;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnBuffer;
 import io.mergepool.protocol.FileMetadata;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +28,14 @@ final class SortedInput implements RowSlice {
     private final BaseFileLayout layout;
     private final Map<Integer, BytesDictionary> codeDictionaries;
     private final RandomAccessSource source;
-    private final @Nullable ReadAhead readAhead;
-    private final List<ColumnCursor> cursors = new ArrayList<>();
+    private @Nullable ReadAhead readAhead;
+    private List<ColumnCursor> cursors = List.of();
     private @Nullable BaseFileReader reader;
+    private @Nullable InputSize size;
+    /** The size of each cursor's buffers after its last read. */
+    private int[] cursorBufferBytes = new int[0];
+
+    private long totalBufferBytes;
 
     /** The pages before this index have been assigned to a window, at least in part. */
     private int plannedPageCount;
@@ -53,11 +58,40 @@ final class SortedInput implements RowSlice {
         this.metadata = metadata;
         this.layout = layout;
         this.source = source;
-        this.readAhead = source instanceof RemoteFile file
-                ? new ReadAhead(file, layout.columns().size())
-                : null;
-        this.unplannedKey = metadata.getMinKey().toByteArray();
-        this.nextKey = unplannedKey;
+        rewind();
+    }
+
+    /** Frees all that has been read, and returns to the first row. Invalidates the slice. */
+    void rewind() {
+        if (source instanceof RemoteFile file) {
+            file.releaseAllRanges();
+            readAhead = new ReadAhead(file, layout.columns().size());
+        }
+        reader = null;
+        cursors = List.of();
+        cursorBufferBytes = new int[0];
+        totalBufferBytes = 0;
+        plannedPageCount = 0;
+        sliceStart = 0;
+        sliceEnd = 0;
+        unplannedKey = metadata.getMinKey().toByteArray();
+        nextKey = unplannedKey;
+    }
+
+    FileMetadata getMetadata() {
+        return metadata;
+    }
+
+    RandomAccessSource getSource() {
+        return source;
+    }
+
+    /** The first call waits for the metadata. */
+    InputSize getSize() {
+        if (size == null) {
+            size = InputSize.measureFile(getReader(), layout, readAhead == null ? -1 : readAhead.getWholeFileBytes());
+        }
+        return size;
     }
 
     /** Returns the key of the first row after the current slice. */
@@ -80,13 +114,6 @@ final class SortedInput implements RowSlice {
 
     boolean isExhausted() {
         return sliceEnd == metadata.getRowCount();
-    }
-
-    /** Call it once the last slice has been read. */
-    void releaseBuffers() {
-        if (source instanceof RemoteFile file) {
-            file.releaseAllRanges();
-        }
     }
 
     /** Returns whether the planned pages have rows after the current slice. */
@@ -137,11 +164,9 @@ final class SortedInput implements RowSlice {
         nextKey = skippedCount < pageRowCount ? copyKey(keys, skippedCount) : unplannedKey;
     }
 
-    /** Requests the metadata, or all of a small file, without blocking. */
-    void requestMetadata() {
-        if (readAhead != null) {
-            readAhead.requestMetadata();
-        }
+    /** Requests the metadata, or all of a small file, without blocking. Returns whether the file is remote and that has arrived. */
+    boolean requestMetadata() {
+        return readAhead != null && readAhead.requestMetadata();
     }
 
     /** Without blocking, requests the metadata or, once it has arrived, pages up to {@code budgetBytes}. */
@@ -186,18 +211,31 @@ final class SortedInput implements RowSlice {
 
     /** Returns how many rows of the job's inputs the slice stands for. Overwrites {@code buffer}. */
     long countInputRows(ColumnBuffer buffer) {
-        int versionCountIndex = layout.getDeletedColumnIndex() + 1;
-        if (versionCountIndex == layout.columns().size()) {
+        if (!hasVersionCounts()) {
             return getRowCount();
         }
         buffer.reset(null);
-        readColumnInto(versionCountIndex, buffer);
+        readVersionCountsInto(buffer);
         long[] versionCounts = buffer.getValues();
         long inputRowCount = 0;
         for (int rowIndex = 0; rowIndex < buffer.getRowCount(); rowIndex++) {
             inputRowCount += versionCounts[rowIndex];
         }
         return inputRowCount;
+    }
+
+    private boolean hasVersionCounts() {
+        return layout.getDeletedColumnIndex() + 1 < layout.columns().size();
+    }
+
+    /** Appends how many rows of the job's inputs each row of the slice stands for. */
+    void readVersionCountsInto(ColumnBuffer buffer) {
+        if (hasVersionCounts()) {
+            readColumnInto(layout.columns().size() - 1, buffer);
+        } else {
+            int firstRow = buffer.addRows(getRowCount());
+            Arrays.fill(buffer.getValues(), firstRow, firstRow + getRowCount(), 1);
+        }
     }
 
     @Override
@@ -241,6 +279,19 @@ final class SortedInput implements RowSlice {
         if (dictionary != null) {
             buffer.importCodes(firstValue, dictionary);
         }
+        limitPageBuffers(columnIndex);
+    }
+
+    /** Each cursor's buffers grow to its column's largest page, and the sum of those can far exceed any page of all columns. */
+    private void limitPageBuffers(int readColumnIndex) {
+        int bufferBytes = cursors.get(readColumnIndex).getPageBufferBytes();
+        totalBufferBytes += bufferBytes - cursorBufferBytes[readColumnIndex];
+        cursorBufferBytes[readColumnIndex] = bufferBytes;
+        if (totalBufferBytes > getSize().pageBufferBytes()) {
+            cursors.forEach(ColumnCursor::releasePageBuffers);
+            Arrays.fill(cursorBufferBytes, 0);
+            totalBufferBytes = 0;
+        }
     }
 
     private ColumnCursor seekCursor(int columnIndex, int sliceRow) {
@@ -264,9 +315,10 @@ final class SortedInput implements RowSlice {
                     ErrorCode.CORRUPT_DATA,
                     "Input %s does not have the min_key of its metadata".formatted(metadata.getName()));
         }
-        for (int columnIndex = 0; columnIndex < layout.columns().size(); columnIndex++) {
-            cursors.add(opened.createCursor(columnIndex));
-        }
+        cursors = IntStream.range(0, layout.columns().size())
+                .mapToObj(opened::createCursor)
+                .toList();
+        cursorBufferBytes = new int[cursors.size()];
         reader = opened;
         return opened;
     }

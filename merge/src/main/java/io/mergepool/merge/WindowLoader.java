@@ -1,9 +1,11 @@
 package io.mergepool.merge;
 
+import com.google.common.collect.Iterables;
 import io.mergepool.format.vector.ColumnBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -12,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Divides the key range of sorted inputs into windows, using only the first key of each page. A window has every row
- * in its key range. An input holds memory only while the merge is in or near its own key range.
+ * in its key range. An input holds memory only while the merge is in or near its own key range, and the
+ * loader opens no more inputs at a time than its {@link MergeBudget} allows.
  */
 final class WindowLoader {
     /** One decoded column of a window fits in half of a 1 MiB L2 cache. */
@@ -24,10 +27,16 @@ final class WindowLoader {
     private static final long MAX_INPUT_READ_AHEAD_BYTES = 32 << 20;
     private static final int SEGMENTS_PER_INPUT = 3;
     private static final int MIN_UPCOMING_INPUT_COUNT = 8;
+    /** At a start inside their key ranges, the metadata of this many inputs is requested ahead. */
+    private static final int METADATA_PREFETCH_COUNT = 32;
+    /** Upcoming inputs are prefetched up to the merge's budget divided by this. */
+    private static final int UPCOMING_BUDGET_DIVISOR = 4;
+
     static final Comparator<SortedInput> UNPLANNED_KEY_ORDER =
             Comparator.comparing(SortedInput::getUnplannedKey, Arrays::compareUnsigned);
 
     private final long targetWindowBytes;
+    private final MergeBudget budget;
     /** Inputs that the merge has not reached, by first key. */
     private final Deque<SortedInput> upcomingInputs = new ArrayDeque<>();
 
@@ -38,13 +47,27 @@ final class WindowLoader {
     private final ColumnBuffer versionCounts = new ColumnBuffer();
     private final List<SortedInput> slices = new ArrayList<>();
 
-    /** Skips the rows below {@code startKey}. Every input must have a key that is not below it. */
-    WindowLoader(List<SortedInput> inputs, byte[] startKey, long targetWindowBytes) {
+    /** The sum of {@link InputSize#getOpenBytes} of the active inputs. */
+    private long openBytes;
+
+    /** Not null once the inputs whose ranges have this key have exceeded the budget. */
+    private byte @Nullable [] blockedKey;
+
+    /** Skips the rows below {@code startKey}. Every input must be unread, and have a key that is not below it. */
+    WindowLoader(List<SortedInput> inputs, byte[] startKey, long targetWindowBytes, MergeBudget budget) {
         this.targetWindowBytes = targetWindowBytes;
-        for (SortedInput input : inputs.stream().sorted(UNPLANNED_KEY_ORDER).toList()) {
-            (Arrays.compareUnsigned(input.getNextKey(), startKey) < 0 ? activeInputs : upcomingInputs).add(input);
+        this.budget = budget;
+        inputs.stream().sorted(UNPLANNED_KEY_ORDER).forEach(upcomingInputs::add);
+        while (!upcomingInputs.isEmpty() && isBelow(upcomingInputs.getFirst().getNextKey(), startKey)) {
+            upcomingInputs.stream()
+                    .limit(METADATA_PREFETCH_COUNT)
+                    .filter(input -> isBelow(input.getNextKey(), startKey))
+                    .forEach(SortedInput::requestMetadata);
+            if (!activateNextInput()) {
+                blockedKey = startKey;
+                return;
+            }
         }
-        activeInputs.forEach(SortedInput::requestMetadata);
         activeInputs.forEach(input -> input.requestSegmentOfKey(startKey, getInputBudgetBytes() / SEGMENTS_PER_INPUT));
         for (SortedInput input : activeInputs) {
             input.skipTo(startKey);
@@ -55,8 +78,34 @@ final class WindowLoader {
         requestAhead();
     }
 
+    /** Makes the first upcoming input active, or returns false if the budget has no room for it. */
+    private boolean activateNextInput() {
+        SortedInput input = upcomingInputs.getFirst();
+        InputSize size = input.getSize();
+        budget.checkInput(input.getMetadata().getName(), size);
+        if (!budget.canOpenInputs(activeInputs.size() + 1, openBytes + size.getOpenBytes())) {
+            return false;
+        }
+        openBytes += size.getOpenBytes();
+        activeInputs.add(upcomingInputs.removeFirst());
+        return true;
+    }
+
+    /** Rewinds and returns the inputs that have rows from {@link #getNextKey} on. The loader cannot be used afterwards. */
+    List<SortedInput> removeRemainingInputs() {
+        releaseExhaustedInputs();
+        List<SortedInput> inputs = new ArrayList<>(activeInputs);
+        inputs.addAll(upcomingInputs);
+        inputs.forEach(SortedInput::rewind);
+        List.of(activeInputs, upcomingInputs, unplannedInputs, slices).forEach(Collection::clear);
+        return inputs;
+    }
+
     /** Returns the least key that no window has had, or null at the end. */
     byte @Nullable [] getNextKey() {
+        if (blockedKey != null) {
+            return blockedKey;
+        }
         byte[] nextKey =
                 upcomingInputs.isEmpty() ? null : upcomingInputs.getFirst().getNextKey();
         for (SortedInput input : activeInputs) {
@@ -72,10 +121,20 @@ final class WindowLoader {
         return endKey == null || Arrays.compareUnsigned(key, endKey) < 0;
     }
 
-    /** Loads the next window, with keys below {@code maxEndKey}, which must be null or above {@link #getNextKey}. */
-    void loadWindow(Window window, byte @Nullable [] maxEndKey) {
+    /**
+     * Loads the next window, with keys below {@code maxEndKey}, which must be null or above {@link #getNextKey}. Returns false if
+     * the inputs that overlap at the next key exceed the budget; only {@link #removeRemainingInputs} may follow.
+     */
+    boolean loadWindow(Window window, byte @Nullable [] maxEndKey) {
+        if (blockedKey != null) {
+            return false;
+        }
         releaseExhaustedInputs();
         byte[] endKey = planPages(maxEndKey);
+        if (Arrays.equals(endKey, getNextKey())) {
+            blockedKey = endKey;
+            return false;
+        }
         requestAhead();
         slices.clear();
         long rowCount = 0;
@@ -93,12 +152,18 @@ final class WindowLoader {
             loadKeys(window, slice, endKey);
         }
         window.loadVersions();
+        return true;
     }
 
     /** Invalidates the last window. */
     void releaseExhaustedInputs() {
-        activeInputs.stream().filter(SortedInput::isExhausted).forEach(SortedInput::releaseBuffers);
+        List<SortedInput> exhaustedInputs =
+                activeInputs.stream().filter(SortedInput::isExhausted).toList();
         activeInputs.removeIf(SortedInput::isExhausted);
+        for (SortedInput input : exhaustedInputs) {
+            openBytes -= input.getSize().getOpenBytes();
+            input.rewind();
+        }
     }
 
     /** Ends the slice before endKey. Only its last page can reach that far, and is decoded in steps until it does. */
@@ -134,7 +199,16 @@ final class WindowLoader {
         return inputRowCount;
     }
 
-    /** Plans pages in order of their first keys until they fill a window, and returns the window's end key. */
+    /** Sets {@code buffer} to how many rows of the job's inputs each row of the last window stands for. */
+    void loadVersionCounts(ColumnBuffer buffer) {
+        buffer.reset(null);
+        slices.forEach(slice -> slice.readVersionCountsInto(buffer));
+    }
+
+    /**
+     * Plans pages in order of their first keys until they fill a window or the next input exceeds the budget, and returns the
+     * window's end key.
+     */
     private byte @Nullable [] planPages(byte @Nullable [] maxEndKey) {
         long rowCount = 0;
         long sizeBytes = 0;
@@ -151,10 +225,10 @@ final class WindowLoader {
                     && isBelow(lastKey, input.getUnplannedKey())) {
                 return input.getUnplannedKey();
             }
-            if (isUpcoming) {
-                activeInputs.add(upcomingInputs.removeFirst());
-            } else {
+            if (!isUpcoming) {
                 unplannedInputs.remove();
+            } else if (!activateNextInput()) {
+                return input.getUnplannedKey();
             }
             lastKey = input.getUnplannedKey();
             rowCount += input.getUnplannedPageRowCount();
@@ -178,7 +252,15 @@ final class WindowLoader {
         activeInputs.forEach(input -> input.requestAhead(segmentBytes, budgetBytes));
         int upcomingCount = Math.max(MIN_UPCOMING_INPUT_COUNT, countRemoteInputs());
         long firstSegmentBytes = READ_AHEAD_BYTES / upcomingCount / SEGMENTS_PER_INPUT;
-        upcomingInputs.stream().limit(upcomingCount).forEach(input -> input.requestAhead(firstSegmentBytes, 1));
+        long remainingBytes = budget.maxOpenBytes() / UPCOMING_BUDGET_DIVISOR;
+        for (SortedInput input : Iterables.limit(upcomingInputs, upcomingCount)) {
+            if (input.requestMetadata() && remainingBytes > 0) {
+                remainingBytes -= input.getSize().prefetchBytes();
+                if (remainingBytes > 0) {
+                    input.requestAhead(firstSegmentBytes, 1);
+                }
+            }
+        }
     }
 
     /** Temporary runs are local, and take no share of the read-ahead budget. */

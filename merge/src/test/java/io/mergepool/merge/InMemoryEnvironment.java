@@ -26,7 +26,9 @@ final class InMemoryEnvironment implements MergeEnvironment, BufferPool {
     /** Receives the progress fraction. */
     DoublePredicate shouldContinue = _ -> true;
 
+    MergeBudget budget = MergeBudget.SLOT;
     long readBytes;
+    long intermediateRowCount;
 
     FileMetadata addFile(EncodedFile file) {
         files.put(
@@ -68,6 +70,17 @@ final class InMemoryEnvironment implements MergeEnvironment, BufferPool {
         outputs.forEach(this::addFile);
         outputs.forEach(output -> releaseBuffer(output.data()));
         checkpoints.add(checkpoint);
+    }
+
+    @Override
+    public MergeBudget getBudget() {
+        return budget;
+    }
+
+    @Override
+    public boolean reportIntermediateProgress(long rowCount) {
+        intermediateRowCount += rowCount;
+        return shouldContinue.test(0);
     }
 
     @Override

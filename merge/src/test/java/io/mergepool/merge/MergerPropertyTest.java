@@ -69,6 +69,15 @@ class MergerPropertyTest {
         assertMerge(generateSpecification(2_000, table.random::nextBoolean));
     }
 
+    /** The budgets range from two inputs at a time to about all of them. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSeeds")
+    void keepsNewestRowOfEachKeyInSeveralPasses(long seed) {
+        table = new RandomTable(seed, seed % 10 == 0);
+        environment.budget = new MergeBudget(table.selectValue(0, 0, 100_000, 1_000_000), Long.MAX_VALUE);
+        assertMerge(generateSpecification(table.selectValue(5, 300, 2_000), () -> table.random.nextInt(4) == 0));
+    }
+
     private void assertMerge(MergeSpecification specification) {
         double stopProbability = table.selectValue(0.0, 0.1, 0.4);
         environment.shouldContinue = _ -> table.random.nextDouble() >= stopProbability;

@@ -49,6 +49,20 @@ final class OverlapTest {
     }
 
     @Test
+    void givesWholeSlotToJobThatExecutorFindsTooLarge() {
+        SchedulerFixture.FakeExecutor executor = fixture.new FakeExecutor("executor", 2, 8);
+        submitShortJobs("sale", 1);
+        Assignment overlapped = listAssignments(executor, "sale").getFirst();
+        assertThat(overlapped.getIsOverlapped()).isTrue();
+
+        executor.endAssignment(overlapped.getAssignmentId(), AssignmentEnd.Reason.NEEDS_SLOT);
+        fixture.advanceSeconds(1);
+
+        assertThat(listAssignments(executor, "sale")).singleElement().matches(each -> !each.getIsOverlapped());
+        assertThat(fixture.scheduler.getSummary().getFailingJobCount()).isZero();
+    }
+
+    @Test
     void givesShortJobWholeSlotIfNoExecutorCanOverlap() {
         SchedulerFixture.FakeExecutor executor = fixture.new FakeExecutor("executor", 2, 0);
         node.submitJobs("burst", 100);

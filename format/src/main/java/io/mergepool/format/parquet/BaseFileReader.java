@@ -34,6 +34,9 @@ public final class BaseFileReader {
     /** A byte range of the file. */
     public record ByteRange(long offset, int length) {}
 
+    /** A {@link Section} and the reference to it. */
+    private static final int SECTION_BYTES = 36;
+
     private final RandomAccessSource source;
     private final BaseFileLayout layout;
     private final FileIndex index;
@@ -136,6 +139,13 @@ public final class BaseFileReader {
     /** Returns about the size of this page of every column once decoded. */
     public long getPageLogicalBytes(int pageIndex) {
         return index.pageLogicalBytes[pageIndex];
+    }
+
+    /** Returns about the heap size of the file's metadata. */
+    public long estimateIndexBytes() {
+        // The page's own fields and its key index entry take about as much as two more columns.
+        long sectionCount = (layout.columns().size() + 2L) * (getPageCount() + getRowGroupCount());
+        return sectionCount * SECTION_BYTES + index.tail.length + index.pageFirstKeys.data().length;
     }
 
     public int findPageOfRow(int rowIndex) {

@@ -144,6 +144,15 @@ public final class BaseFileWriter {
         return sizeBytes;
     }
 
+    /** Returns the current file's pages times its columns. A writer and a reader hold metadata for each. */
+    public long countColumnPages() {
+        long pageCount = rowGroupPages.size();
+        for (RowGroup group : rowGroups) {
+            pageCount += group.pages().size();
+        }
+        return pageCount * columnWriters.size();
+    }
+
     /**
      * Starts a batch of the rows at {@code selection[start, start + rowCount)}, at least one.
      *
@@ -284,6 +293,10 @@ public final class BaseFileWriter {
                 .setPageKeyBytes(pageKeyBytes)
                 .setPageCount(rowGroups.stream()
                         .mapToInt(group -> group.pages().size())
+                        .sum())
+                .setLogicalBytes(rowGroups.stream()
+                        .flatMap(group -> group.pages().stream())
+                        .mapToLong(page -> page.logicalBytes)
                         .sum())
                 .setColumnCount(layout.sequenceColumnIndex())
                 .setKeyIndexOffset(assembler.getKeyIndexOffset())

@@ -25,6 +25,9 @@ final class BytesColumnWriter extends ColumnWriter {
 
     private static final int MAX_ESTIMATED_ENTRY_BYTES = 63;
 
+    /** One page may take a dictionary this far beyond twice its maximum size. */
+    private static final int DICTIONARY_SLACK_BYTES = 32 << 10;
+
     /** Two slices. */
     private record Bounds(long min, long max) {}
 
@@ -34,6 +37,8 @@ final class BytesColumnWriter extends ColumnWriter {
 
     private final BytesDictionary dictionary = new BytesDictionary();
     private boolean isDictionaryEnabled;
+    /** The dictionary had no room for a value of the current page, whose codes are therefore invalid. */
+    private boolean hasRefusedEntry;
     /** The least and the greatest of the first boundedEntryCount entries. */
     private Bounds entryBounds = new Bounds(0, 0);
 
@@ -66,14 +71,21 @@ final class BytesColumnWriter extends ColumnWriter {
     private boolean assignCodes(ColumnBuffer source, int count) {
         int sampleCount = dictionary.getEntryCount() == 0 ? Math.min(count, DICTIONARY_SAMPLE_COUNT) : 0;
         assignCodes(source, 0, sampleCount);
-        if (sampleCount > 0 && dictionary.getEntryCount() > Math.ceilDiv(sampleCount * 31, 32)) {
+        if (hasRefusedEntry || (sampleCount > 0 && dictionary.getEntryCount() > Math.ceilDiv(sampleCount * 31, 32))) {
             return false;
         }
         if (dictionary.getDataLength() + dictionary.getEntryCount() * Integer.BYTES > maxDictionaryBytes) {
             return false;
         }
         assignCodes(source, sampleCount, count);
-        return true;
+        return !hasRefusedEntry;
+    }
+
+    /** Without this limit, long values could stay in the dictionary of every column of a wide table. */
+    private boolean admitEntry(long slice) {
+        hasRefusedEntry |= (long) dictionary.getDataLength() + getSliceLength(slice)
+                > 2 * maxDictionaryBytes + DICTIONARY_SLACK_BYTES;
+        return !hasRefusedEntry;
     }
 
     private void assignCodes(ColumnBuffer source, int start, int end) {
@@ -128,14 +140,14 @@ final class BytesColumnWriter extends ColumnWriter {
                 slices[index] = sourceDictionary.getSlice(newSourceCodes[first + index]);
             }
             scratch.prefetcher.prefetchSlices(data, slices, count);
-            for (int index = 0; index < count; index++) {
+            for (int index = 0; index < count && admitEntry(slices[index]); index++) {
                 dictionary.appendDistinctValue(data, getSliceStart(slices[index]), getSliceEnd(slices[index]));
             }
         }
     }
 
     private int addEntry(byte[] data, long slice) {
-        return dictionary.addValue(data, getSliceStart(slice), getSliceEnd(slice));
+        return admitEntry(slice) ? dictionary.addValue(data, getSliceStart(slice), getSliceEnd(slice)) : 0;
     }
 
     /** Extends entryBounds to the entries of the current page. Overwrites the scratch's values. */
@@ -287,6 +299,7 @@ final class BytesColumnWriter extends ColumnWriter {
         dictionary.clear();
         translatedDictionary = null;
         boundedEntryCount = 0;
+        hasRefusedEntry = false;
         isDictionaryEnabled = !type.isWideDecimal();
         return entryCount;
     }

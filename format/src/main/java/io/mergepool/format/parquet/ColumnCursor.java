@@ -16,7 +16,7 @@ public final class ColumnCursor {
     private final BaseFileReader reader;
     private final int columnIndex;
     private final ColumnType type;
-    private final PageDecoder page;
+    private PageDecoder page;
     private final long valueOffset;
     private final ColumnBuffer.CodeTranslation translation = new ColumnBuffer.CodeTranslation();
     private int rowIndex;
@@ -36,6 +36,17 @@ public final class ColumnCursor {
     /** Sets the next row to read. Reads nothing by itself. */
     public void seek(int rowIndex) {
         this.rowIndex = rowIndex;
+    }
+
+    /** Returns the size of the buffers for stored and decompressed pages, which grow to the largest page read. */
+    public int getPageBufferBytes() {
+        return page.getBufferBytes();
+    }
+
+    /** Frees the page buffers, so that the next read loads its page again. Keeps the dictionary. */
+    public void releasePageBuffers() {
+        page = new PageDecoder(type);
+        pageEndRow = 0;
     }
 
     /** Returns whether the next row is in a page of dictionary codes. */

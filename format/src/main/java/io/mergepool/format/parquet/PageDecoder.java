@@ -65,8 +65,12 @@ final class PageDecoder {
         return decoder;
     }
 
+    int getBufferBytes() {
+        return storedPage.getData().length + compressedValues.getCapacityBytes();
+    }
+
     void release() {
-        if (storedPage.getData().length + compressedValues.getCapacityBytes() <= MAX_IDLE_BUFFER_BYTES) {
+        if (getBufferBytes() <= MAX_IDLE_BUFFER_BYTES) {
             var _ = IDLE_DECODERS.offerFirst(this);
         }
     }

@@ -31,6 +31,9 @@ public final class Job {
     long holdEndNanos;
     int unreachableCount;
 
+    /** An executor has found that the job is not short, whatever its owner's descriptors say. */
+    boolean needsSlot;
+
     /** The executors that could not reach the job's owner or store. The next assignment prefers any other. */
     public Set<String> avoidedExecutorNames = Set.of();
 

@@ -271,6 +271,11 @@ public final class JobRegistry {
         switch (end.getReason()) {
             case FINISHED -> holdJob(job, FINISHED_HOLD);
             case INTERRUPTED -> enqueueJob(job);
+            case NEEDS_SLOT -> {
+                job.needsSlot = true;
+                updateDescriptor(job, job.descriptor);
+                enqueueJob(job);
+            }
             default -> {
                 failingJobCount += job.unreachableCount == 0 ? 1 : 0;
                 failureCause = assignment.executor.name + ": " + end.getFailureCause();
@@ -365,11 +370,11 @@ public final class JobRegistry {
 
     private void updateDescriptor(Job job, JobDescriptor descriptor) {
         boolean isQueued = dequeueJob(job);
-        job.descriptor = descriptor;
+        job.descriptor = job.needsSlot ? descriptor.toBuilder().clearIsShort().build() : descriptor;
         if (isQueued) {
             insertIntoQueue(job);
         } else if (job.assignment != null) {
-            job.assignment.descriptor = descriptor;
+            job.assignment.descriptor = job.descriptor;
         }
     }
 

@@ -53,6 +53,7 @@ public final class ShardJobs {
     private static final double OVERTAKING_URGENCY = 0.05;
     private static final double JOB_OVERHEAD_SECONDS = 0.08;
     private static final double MERGED_BYTES_PER_SECOND = 100e6;
+    private static final double DECODED_BYTES_PER_SECOND = 1e9;
 
     private final HostContext context;
     private final JobConfiguration configuration;
@@ -191,6 +192,8 @@ public final class ShardJobs {
 
     private void submitDescriptor(MergeJob job) {
         long inputBytes = KeyRanges.sumBytes(job.inputs);
+        long logicalBytes =
+                job.inputs.stream().mapToLong(FileMetadata::getLogicalBytes).sum();
         JobDescriptor descriptor = JobDescriptor.newBuilder()
                 .setJobId(job.id)
                 .setTenantName(shard.getTenantName())
@@ -201,7 +204,8 @@ public final class ShardJobs {
                 .setUrgency(Math.ceil(computeUrgency(job) * 100) / 100)
                 .setInputRowCount(KeyRanges.sumRows(job.inputs))
                 .setInputBytes(inputBytes)
-                .setEstimatedWorkSeconds(JOB_OVERHEAD_SECONDS + inputBytes / MERGED_BYTES_PER_SECOND)
+                .setEstimatedWorkSeconds(JOB_OVERHEAD_SECONDS
+                        + Math.max(inputBytes / MERGED_BYTES_PER_SECOND, logicalBytes / DECODED_BYTES_PER_SECOND))
                 .setIsShort(isShort(job))
                 .build();
         job.submissionNanos = context.loop.getNanoTime();

@@ -29,6 +29,18 @@ final class ShortJobLimitTest {
     }
 
     @Test
+    void limitsDecodedSizeOfBaseFiles() {
+        FileMetadata base = FileMetadata.newBuilder()
+                .setKind(FileKind.BASE)
+                .setSizeBytes(100_000)
+                .setLogicalBytes(180_000_000)
+                .build();
+
+        assertThat(ShortJobLimit.areWithinLimit(List.of(base), 5)).isTrue();
+        assertThat(ShortJobLimit.areWithinLimit(List.of(base, base), 5)).isFalse();
+    }
+
+    @Test
     void extendsByDeltaFilesThatFitAndByAllBaseFilesOrNone() {
         FileMetadata base = FileMetadata.newBuilder()
                 .setKind(FileKind.BASE)
