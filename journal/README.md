@@ -17,6 +17,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [Conflicts of statements at the leader](statement-conflicts.md)
 - [Many statements of one row](point-statements.md)
 - [Bulk commits](bulk-commits.md)
+- [Admission of bulk commits](bulk-admission.md)
 - [Tenant catalogs in the log](catalog-in-the-log.md)
 - [Confirming the catalog replica](confirmed-catalog.md)
 - [ALTER TABLE without rewriting files](schema-changes.md)

@@ -18,7 +18,7 @@ this. The options below were compared by reasoning; only the chosen ones were bu
 
 Adding them to an open table would hide millions of rows without a new sequence, which the change log and the cached block summaries
 cannot express. Opening a shard already resolves the visibility of any set of files, page by page, so the owner reopens it. That
-fences the shard's running attempts, and makes its reads wait for a flush and a claim.
+fences the shard's running attempts, and makes its reads wait for a claim.
 
 Loads every few seconds could then keep a long merge from ever finishing. The next epoch on the same node therefore queues each merge of
 base files again, with its specification and checkpoint, if its inputs and the schema are unchanged. A commit costs such a merge at most
@@ -32,7 +32,7 @@ commit them anyway. It refuses the commit record as a conflict, and the next beg
 ## Who aborts
 
 A coordinator may die, and a repeated begin record may land after it has finished. One rule covers both: a reservation is open while its
-first staged file exists. It costs one HEAD request a second for each shard with a reservation.
+first staged file exists. It costs one HEAD request a second for each shard with a reservation. That rule alone [failed when a deletion was denied](bugs/leftover-staged-file-blocks-large-writes.md), so a coordinator now also aborts.
 
 ## Concurrent bulk commits
 
@@ -47,7 +47,7 @@ A feed's row after the begin record has a higher sequence even if its version is
 | Refuse the commit after any blind write to the table | Built first. A continuous feed made the commit fail at its timeout. It also exempted an `UPDATE` as of its snapshot, whose higher version a feed's lower one then hid |
 | Compare the feed's rows with the staged ones | Rejected. An abort would lose acknowledged rows |
 | Resolve visibility by version | Rejected. Every merge and the recovery order rows by sequence |
-| At the commit record, write the winning sorted rows again | Chosen. The cost follows the rows written since the begin record, and a feed whose versions are higher searches no key. Reads and writes of the shard wait meanwhile |
+| At the commit record, write the winning sorted rows again | Chosen. The cost follows the rows written since the begin record, and a feed whose versions are higher searches no key. Writes of the shard wait meanwhile, and [until grants were added](bulk-admission.md) reads did too |
 
 ## Tombstone expiry
 

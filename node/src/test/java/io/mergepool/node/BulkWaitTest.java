@@ -2,6 +2,7 @@ package io.mergepool.node;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.mergepool.client.MergepoolClient;
@@ -26,7 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What ends the wait of a transaction above 64 MiB before the query timeout. The group has no pool. */
+/** What ends the wait of a write above 64 MiB before the query timeout. The group has no pool. */
 @Timeout(120)
 @SlowTest
 final class BulkWaitTest {
@@ -135,11 +136,18 @@ final class BulkWaitTest {
 
     @Test
     void endsWithToken() throws Exception {
-        List<CompletableFuture<SQLException>> errors = startTwoTransactions();
+        client.execute("CREATE TABLE notes (k INT PRIMARY KEY, body VARCHAR) WITH (shard_count = 1)");
+        try (OpenIngest ingest = new OpenIngest(node, token, "notes")) {
+            IntStream.range(0, 77).forEach(_ -> ingest.sendRow("x".repeat(1 << 20)));
+            CompletableFuture<Void> result =
+                    CompletableFuture.runAsync(ingest::finishIngest, Thread::startVirtualThread);
+            waitUntil(this::hasReservation);
 
-        new TenantChanges(group.getAdmin()).rotateToken("shop");
+            new TenantChanges(group.getAdmin()).rotateToken("shop");
 
-        assertFailures(errors, "28P01");
+            assertThatThrownBy(result::get).hasMessageContaining("was rotated");
+        }
+        waitUntil(() -> countStagingCommits() == 0 && !hasReservation());
     }
 
     @Test

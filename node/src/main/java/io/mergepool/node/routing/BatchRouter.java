@@ -117,13 +117,10 @@ public final class BatchRouter {
         return write.build();
     }
 
-    ChangeSet createBulkChangeSet(TenantCredential caller, Session session, Runnable cancellationCheck) {
+    ChangeSet createBulkChangeSet(Session session, Runnable cancellationCheck) {
         return new BulkChangeSet(
                 session,
-                () -> {
-                    caller.checkToken(catalog.getSnapshot());
-                    cancellationCheck.run();
-                },
+                cancellationCheck,
                 host.createBulkCommit(getTenant(session.tenantName()).getHomeStreamIndex(), session.tenantName()),
                 table -> catalog.getSnapshot().getActiveTable(table));
     }

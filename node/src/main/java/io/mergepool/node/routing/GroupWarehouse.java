@@ -130,7 +130,7 @@ public final class GroupWarehouse implements Warehouse {
 
     @Override
     public ChangeSet createBulkChangeSet(Session session, Runnable cancellationCheck) {
-        return batchRouter.createBulkChangeSet(caller, session, cancellationCheck);
+        return batchRouter.createBulkChangeSet(session, cancellationCheck);
     }
 
     @Override
