@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 /**
  * One assignment, from BeginAttempt to ReportAttempt. Confined to the event loop.
  *
- * <p>States: BEGINNING, then DELAYING if the grant has a minimum duration, then MERGING unless the job is synthetic,
+ * <p>States: BEGINNING, then DELAYING if the grant has a minimum duration or is exclusive, then MERGING unless the job is synthetic,
  * then REPORTING.
  */
 final class Attempt {
@@ -41,6 +41,12 @@ final class Attempt {
 
     /** The owner has either received the first report by then, or has expired the attempt. */
     private static final Duration REPORT_RETRY_TIMEOUT = Duration.ofSeconds(10);
+
+    /** After the end of its lease or of its computation, a merge keeps its slot for at most this long. */
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(3);
+
+    /** The wait of an exclusive attempt for the other merges to stop. It is shorter than the owner's progress timeout. */
+    private static final Duration EXCLUSIVE_WAIT_TIMEOUT = Duration.ofSeconds(30);
 
     /** About a second of merging. */
     private static final long MAX_UNPREEMPTED_ROW_COUNT = 2_000_000;
@@ -60,9 +66,18 @@ final class Attempt {
         REPORTING
     }
 
-    /** The methods are called in this order, each once, except that announceEnd may be omitted. */
+    /** The methods are called in this order, each at most once. Only releaseSlot and handleCompletion are always called. */
     interface Listener {
+        /** Stops the executor's other merges, and then runs {@code mergeStarter}. */
+        void acquireExclusiveUse(Runnable mergeStarter);
+
         void announceEnd();
+
+        /** The owner has a checkpoint of the exclusive attempt. Also implied by releaseSlot, and harmless after it. */
+        void releaseExclusiveUse();
+
+        /** The slot is about to be released, but its thread and memory are in use until {@code computationEnd}. */
+        void handleHungMerge(CompletableFuture<?> computationEnd);
 
         void releaseSlot(AssignmentEnd.Reason reason, String failureCause);
 
@@ -84,12 +99,17 @@ final class Attempt {
     private EventLoop.@Nullable Timer delayTimer;
     private EventLoop.@Nullable Timer announcementTimer;
     private EventLoop.@Nullable Timer renewalTimer;
+    private EventLoop.@Nullable Timer stopTimer;
     private long beganAtNanos;
     private long grantedAtNanos;
     private long interruptedAtNanos;
     private long firstReportNanos;
     private boolean isInterruptRequested;
     private boolean isFenced;
+    private boolean isSlotReleased;
+    private boolean isRenewing;
+    /** The renewals at which the merge had a request to the store in flight. */
+    private long transferRenewalCount;
 
     Attempt(EventLoop loop, Assignment assignment, JobOwner owner, MergeRunner runner, Listener listener) {
         this.loop = loop;
@@ -118,7 +138,7 @@ final class Attempt {
                         LOGGER.warn("Cannot begin an attempt: {}, cause={}", describeAttempt(), error.getMessage());
                     }
                     state = State.REPORTING;
-                    listener.releaseSlot(
+                    releaseSlot(
                             isJobGone ? AssignmentEnd.Reason.FINISHED : AssignmentEnd.Reason.UNREACHABLE,
                             "Cannot reach the shard's owner: " + error.getMessage());
                     listener.handleCompletion();
@@ -138,6 +158,11 @@ final class Attempt {
                 .setBusyFraction((float) Math.max(0, busyNanos) / (float) Math.max(1, nowNanos - beganAtNanos))
                 .setReadBytes(transfers.readBytes())
                 .setWrittenBytes(transfers.writtenBytes());
+    }
+
+    /** Returns whether a merge is running in the attempt's slot. */
+    boolean isMerging() {
+        return state == State.MERGING && !isSlotReleased;
     }
 
     /** Returns whether a merge is running whose sort of delta rows the next attempt would have to repeat. */
@@ -196,10 +221,26 @@ final class Attempt {
                     Duration.ofMillis(delayMillis - SYNTHETIC_ANNOUNCEMENT_MILLIS), listener::announceEnd);
         }
         if (delayMillis > 0) {
-            delayTimer = loop.schedule(Duration.ofMillis(delayMillis), this::startMerge);
+            delayTimer = loop.schedule(Duration.ofMillis(delayMillis), this::requestMerge);
         } else {
-            startMerge();
+            requestMerge();
         }
+    }
+
+    private void requestMerge() {
+        if (state != State.DELAYING || !grant.getIsExclusive()) {
+            startMerge();
+            return;
+        }
+        delayTimer = loop.schedule(EXCLUSIVE_WAIT_TIMEOUT, () -> {
+            if (state == State.DELAYING) {
+                reportError(new MergepoolException(
+                        ErrorCode.UNAVAILABLE,
+                        "The executor's other merges did not stop within %d s"
+                                .formatted(EXCLUSIVE_WAIT_TIMEOUT.toSeconds())));
+            }
+        });
+        listener.acquireExclusiveUse(this::startMerge);
     }
 
     private void startMerge() {
@@ -220,15 +261,48 @@ final class Attempt {
         merge = runner.startMerge(mergeGrant.build(), requireNonNull(lease));
         var _ = merge.getFinalUploadStart().thenRunAsync(this::announceEnd, loop);
         handleOnLoop(merge.getResult(), this::reportResult, this::reportError);
+        var _ = merge.getComputationEnd().thenRunAsync(this::scheduleSlotRelease, loop);
+        if (grant.getToken().getAttemptNumber() > 1 && !isRenewing) {
+            // The owner must learn that the merge has started, even if it ends the executor at once.
+            requireNonNull(renewalTimer).cancel();
+            renewLease();
+        }
+    }
+
+    /** The report still waits for the merge and its requests, because it releases the attempt's pins. */
+    private void scheduleSlotRelease() {
+        if (!isMerging() || stopTimer != null) {
+            return;
+        }
+        stopTimer = loop.schedule(STOP_TIMEOUT, () -> {
+            CompletableFuture<?> computationEnd = requireNonNull(merge).getComputationEnd();
+            boolean isHung = !computationEnd.isDone();
+            String cause =
+                    (isHung ? "A fenced merge has not stopped" : "The store has not ended a stopped merge's requests")
+                            + " within %d s".formatted(STOP_TIMEOUT.toSeconds());
+            LOGGER.warn("Releasing the slot: {}, cause={}", describeAttempt(), cause);
+            if (isHung) {
+                listener.handleHungMerge(computationEnd);
+            }
+            releaseSlot(AssignmentEnd.Reason.UNREACHABLE, cause);
+        });
+    }
+
+    private void releaseSlot(AssignmentEnd.Reason reason, String failureCause) {
+        if (!isSlotReleased) {
+            isSlotReleased = true;
+            listener.releaseSlot(reason, failureCause);
+        }
     }
 
     private void announceEnd() {
-        if (state == State.MERGING && getElapsedMillis() >= MIN_ANNOUNCED_ATTEMPT_MILLIS) {
+        if (isMerging() && getElapsedMillis() >= MIN_ANNOUNCED_ATTEMPT_MILLIS) {
             listener.announceEnd();
         }
     }
 
     private void scheduleRenewal(Duration delay) {
+        isRenewing = false;
         if (state != State.REPORTING) {
             renewalTimer = loop.schedule(delay, this::renewLease);
         }
@@ -239,6 +313,7 @@ final class Attempt {
         if (state == State.REPORTING) {
             return;
         }
+        isRenewing = true;
         if (!currentLease.isValid()) {
             abortWork();
             return;
@@ -252,6 +327,12 @@ final class Attempt {
                     if (request.hasCheckpoint()) {
                         renewedCheckpoint = request.getCheckpoint();
                     }
+                    if (grant.getIsExclusive()
+                            && renewedCheckpoint.getInputRowCount()
+                                    > grant.getCheckpoint().getInputRowCount()) {
+                        grant = grant.toBuilder().clearIsExclusive().build();
+                        listener.releaseExclusiveUse();
+                    }
                     scheduleRenewal(currentLease.getDuration().dividedBy(RENEWALS_PER_LEASE));
                 },
                 error -> {
@@ -264,7 +345,7 @@ final class Attempt {
                 });
     }
 
-    /** The delay counts as progress, one unit a millisecond. */
+    /** The delay counts as progress, one unit a millisecond, and so does a transfer in flight, one unit a renewal. */
     private RenewAttemptRequest createRenewal() {
         RenewAttemptRequest.Builder request = RenewAttemptRequest.newBuilder().setToken(grant.getToken());
         long delayMillis = grant.getMinimumDurationMillis();
@@ -278,7 +359,9 @@ final class Attempt {
         if (!progress.checkpoint().equals(renewedCheckpoint)) {
             request.setCheckpoint(progress.checkpoint());
         }
-        return request.setProgressCounter(delayMillis + progress.counter())
+        transferRenewalCount += merge.isTransferring() ? 1 : 0;
+        return request.setIsMerging(true)
+                .setProgressCounter(delayMillis + progress.counter() + transferRenewalCount)
                 .setProgressFraction(progress.fraction())
                 .build();
     }
@@ -288,6 +371,9 @@ final class Attempt {
         requireNonNull(lease).revoke();
         if (state == State.DELAYING) {
             reportError(new MergepoolException(ErrorCode.FENCED, "The attempt's lease has ended"));
+        } else if (state == State.MERGING) {
+            requireNonNull(merge).cancelRequests();
+            scheduleSlotRelease();
         }
     }
 
@@ -297,7 +383,7 @@ final class Attempt {
             return;
         }
         // The owner verifies the outputs before it answers, and the slot need not wait for that.
-        listener.releaseSlot(AssignmentEnd.Reason.FINISHED, "");
+        releaseSlot(AssignmentEnd.Reason.FINISHED, "");
         sendReport(createReport(ReportAttemptRequest.Outcome.COMPLETED, checkpoint, ""), 1, listener::handleCompletion);
     }
 
@@ -357,7 +443,7 @@ final class Attempt {
     /** The slot is released after the report, because the job's next attempt would fence the checkpoint. */
     private void reportAndRelease(ReportAttemptRequest report, AssignmentEnd.Reason reason) {
         sendReport(report, 1, () -> {
-            listener.releaseSlot(reason, report.getFailureCause());
+            releaseSlot(reason, report.getFailureCause());
             listener.handleCompletion();
         });
     }
@@ -392,7 +478,7 @@ final class Attempt {
         if (reportCount == 1) {
             firstReportNanos = loop.getNanoTime();
         }
-        Stream.of(delayTimer, announcementTimer, renewalTimer)
+        Stream.of(delayTimer, announcementTimer, renewalTimer, stopTimer)
                 .filter(Objects::nonNull)
                 .forEach(EventLoop.Timer::cancel);
         handleOnLoop(

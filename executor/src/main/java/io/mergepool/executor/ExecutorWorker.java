@@ -11,15 +11,18 @@ import io.mergepool.protocol.ExecutorDirective;
 import io.mergepool.protocol.ExecutorUpdate;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An executor's state machine: it runs one attempt for each assignment, and drains on request. Attempts continue while
@@ -35,6 +38,7 @@ public final class ExecutorWorker {
     private final EventLoop loop;
     private final String executorName;
     private final int slotCount;
+    private final int maxOverlappedJobCount;
     private final Function<String, JobOwner> ownerResolver;
     private final MergeRunner runner;
     private final ExecutorLink link;
@@ -42,11 +46,20 @@ public final class ExecutorWorker {
     /** The successors of attempts that have announced their end. */
     private final Deque<Attempt> waitingAttempts = new ArrayDeque<>();
 
+    /** Ended assignments whose merges still hold a thread and memory. */
+    private final List<Assignment> hungAssignments = new ArrayList<>();
+
     private final CompletableFuture<Void> drainStart = new CompletableFuture<>();
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private final AtomicInteger busySlotCount = new AtomicInteger();
     private final AtomicInteger overlappedJobCount = new AtomicInteger();
     private boolean isDraining;
+
+    /** The assignment that merges alone, or waits to. */
+    private @Nullable Assignment exclusiveAssignment;
+
+    /** Not null while that assignment waits for the other merges to stop. */
+    private @Nullable Runnable exclusiveMergeStarter;
 
     /**
      * @param maxOverlappedJobCount how many short jobs may run beside those in the slots
@@ -64,6 +77,7 @@ public final class ExecutorWorker {
         this.loop = loop;
         this.executorName = executorName;
         this.slotCount = slotCount;
+        this.maxOverlappedJobCount = maxOverlappedJobCount;
         this.ownerResolver = ownerResolver;
         this.runner = runner;
         this.link = new ExecutorLink(
@@ -120,6 +134,35 @@ public final class ExecutorWorker {
         }
     }
 
+    private void startExclusiveMergeIfAlone() {
+        Runnable mergeStarter = exclusiveMergeStarter;
+        if (mergeStarter != null && attempts.values().stream().noneMatch(Attempt::isMerging)) {
+            exclusiveMergeStarter = null;
+            mergeStarter.run();
+        }
+    }
+
+    /** Returns why another executor must run {@code assignment}, or nothing if this one can. */
+    private Optional<String> findRefusalCause(Assignment assignment) {
+        if (exclusiveAssignment != null) {
+            return Optional.of("Job %s merges alone, because its earlier attempts were lost"
+                    .formatted(exclusiveAssignment.getJob().getJobId()));
+        }
+        long hungCount = hungAssignments.stream()
+                .filter(hung -> hung.getIsOverlapped() == assignment.getIsOverlapped())
+                .count();
+        int freeCount = assignment.getIsOverlapped()
+                ? maxOverlappedJobCount - overlappedJobCount.get()
+                : slotCount - busySlotCount.get() - waitingAttempts.size();
+        // A job that hung here again would collect failures for a fault of this executor.
+        boolean hasHungJob = hungAssignments.stream()
+                .anyMatch(hung ->
+                        hung.getJob().getJobId().equals(assignment.getJob().getJobId()));
+        return hasHungJob || (hungCount > 0 && hungCount >= freeCount)
+                ? Optional.of("Fenced merges have not stopped: hungMergeCount=" + hungAssignments.size())
+                : Optional.empty();
+    }
+
     private void terminateIfDrained() {
         if (isDraining && attempts.isEmpty()) {
             link.close();
@@ -138,8 +181,45 @@ public final class ExecutorWorker {
                         .build());
                 return;
             }
+            Optional<String> refusalCause = findRefusalCause(assignment);
+            if (refusalCause.isPresent()) {
+                link.endAssignment(AssignmentEnd.newBuilder()
+                        .setAssignmentId(assignmentId)
+                        .setReason(AssignmentEnd.Reason.UNREACHABLE)
+                        .setFailureCause(refusalCause.get())
+                        .build());
+                return;
+            }
             Attempt attempt = new Attempt(
                     loop, assignment, ownerResolver.apply(assignment.getNodeAddress()), runner, new Attempt.Listener() {
+                        @Override
+                        public void acquireExclusiveUse(Runnable mergeStarter) {
+                            exclusiveAssignment = assignment;
+                            exclusiveMergeStarter = mergeStarter;
+                            // An attempt that has not started its merge ends without it, so none else becomes
+                            // exclusive.
+                            Attempt exclusiveAttempt = attempts.get(assignmentId);
+                            attempts.values().stream()
+                                    .filter(other -> !other.equals(exclusiveAttempt))
+                                    .toList()
+                                    .forEach(Attempt::preempt);
+                            startExclusiveMergeIfAlone();
+                        }
+
+                        @Override
+                        public void releaseExclusiveUse() {
+                            if (assignment.equals(exclusiveAssignment)) {
+                                exclusiveAssignment = null;
+                                exclusiveMergeStarter = null;
+                            }
+                        }
+
+                        @Override
+                        public void handleHungMerge(CompletableFuture<?> computationEnd) {
+                            hungAssignments.add(assignment);
+                            var _ = computationEnd.thenRunAsync(() -> hungAssignments.remove(assignment), loop);
+                        }
+
                         @Override
                         public void announceEnd() {
                             link.announceEnd(assignmentId);
@@ -154,6 +234,8 @@ public final class ExecutorWorker {
                                     .setReason(reason)
                                     .setFailureCause(failureCause)
                                     .build());
+                            releaseExclusiveUse();
+                            startExclusiveMergeIfAlone();
                             beginWaitingAttempts();
                         }
 

@@ -34,6 +34,19 @@ public interface MergeRunner {
             return new StoreTransfers(0, 0);
         }
 
+        /** Returns whether a request to the store is in flight. The store's client fails one that does not advance. */
+        default boolean isTransferring() {
+            return false;
+        }
+
+        /** Makes a merge whose lease has ended stop waiting for the store, and drops its queued requests. */
+        default void cancelRequests() {}
+
+        /** Completes normally when the merge has freed its thread and its memory. Its last requests may end later. */
+        default CompletableFuture<?> getComputationEnd() {
+            return getResult().exceptionally(_ -> Checkpoint.getDefaultInstance());
+        }
+
         /** Asks the merge to finish its current file early and return an incomplete checkpoint. */
         void interrupt();
 

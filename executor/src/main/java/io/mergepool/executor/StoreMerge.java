@@ -29,6 +29,7 @@ final class StoreMerge implements MergeRunner.MergeTask, MergeEnvironment {
     private final long deltaRowCount;
     private final CompletableFuture<Checkpoint> result = new CompletableFuture<>();
     private final CompletableFuture<Void> finalUploadStart = new CompletableFuture<>();
+    private final CompletableFuture<Void> computationEnd = new CompletableFuture<>();
     private final long startNanos = System.nanoTime();
     private final AtomicLong downloadWaitNanos = new AtomicLong();
     private final AtomicLong uploadWaitNanos = new AtomicLong();
@@ -48,6 +49,7 @@ final class StoreMerge implements MergeRunner.MergeTask, MergeEnvironment {
     }
 
     void run() {
+        CompletableFuture<Checkpoint> outcome = new CompletableFuture<>();
         try {
             Checkpoint checkpoint = new Merger(
                             grant.getSpecification(),
@@ -57,12 +59,33 @@ final class StoreMerge implements MergeRunner.MergeTask, MergeEnvironment {
                             this)
                     .run();
             timeUploads(outputs::awaitUploads);
-            store.getPendingRequests().join();
-            result.complete(checkpoint);
+            outcome.complete(checkpoint);
         } catch (RuntimeException | Error error) {
-            store.getPendingRequests().join();
-            result.completeExceptionally(error);
+            outcome.completeExceptionally(error);
         }
+        store.cancelRequests();
+        computationEnd.complete(null);
+        store.getPendingRequests().join();
+        if (outcome.isCompletedExceptionally()) {
+            result.completeExceptionally(outcome.exceptionNow());
+        } else {
+            result.complete(outcome.resultNow());
+        }
+    }
+
+    @Override
+    public boolean isTransferring() {
+        return store.hasPendingRequests();
+    }
+
+    @Override
+    public void cancelRequests() {
+        store.cancelRequests();
+    }
+
+    @Override
+    public CompletableFuture<?> getComputationEnd() {
+        return computationEnd;
     }
 
     @Override

@@ -49,6 +49,15 @@ class AttemptTest {
                 merge,
                 new Attempt.Listener() {
                     @Override
+                    public void acquireExclusiveUse(Runnable mergeStarter) {}
+
+                    @Override
+                    public void releaseExclusiveUse() {}
+
+                    @Override
+                    public void handleHungMerge(CompletableFuture<?> computationEnd) {}
+
+                    @Override
                     public void announceEnd() {
                         announcementCount++;
                     }
@@ -127,6 +136,40 @@ class AttemptTest {
                 .hasSize(1);
         merge.result.complete(COMPLETE);
         assertEnded(Outcome.COMPLETED, COMPLETE, Reason.FINISHED);
+    }
+
+    @Test
+    void countsTransferInFlightAsProgress() {
+        beginAttempt();
+        merge.isTransferring = true;
+        advanceSeconds(20);
+
+        assertThat(owner.renewals)
+                .extracting(RenewAttemptRequest::getProgressCounter)
+                .hasSizeGreaterThan(10)
+                .isSorted()
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void releasesSlotOfFencedMergeThatDoesNotStop() {
+        beginAttempt();
+        owner.renewalError = ErrorCode.FENCED;
+        advanceSeconds(5);
+
+        assertThat(endReasons).containsExactly(Reason.UNREACHABLE);
+        assertThat(owner.reports).isEmpty();
+        merge.result.completeExceptionally(FakeOwner.createError(ErrorCode.FENCED));
+        assertEnded(Outcome.INTERRUPTED, Checkpoint.getDefaultInstance(), Reason.UNREACHABLE);
+    }
+
+    @Test
+    void returnsExclusiveAttemptIfOtherMergesDoNotStop() {
+        owner.grant.setIsExclusive(true);
+        beginAttempt();
+
+        assertEnded(Outcome.INTERRUPTED, Checkpoint.getDefaultInstance(), Reason.UNREACHABLE);
+        assertThat(owner.renewals).isNotEmpty().noneMatch(RenewAttemptRequest::getIsMerging);
     }
 
     @Test

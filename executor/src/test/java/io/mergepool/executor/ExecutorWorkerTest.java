@@ -3,6 +3,7 @@ package io.mergepool.executor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.stub.StreamObserver;
+import io.mergepool.common.ErrorCode;
 import io.mergepool.common.VirtualEventLoop;
 import io.mergepool.protocol.Assignment;
 import io.mergepool.protocol.AssignmentEnd;
@@ -105,16 +106,82 @@ class ExecutorWorkerTest {
         assertThat(worker.getTermination()).isNotDone();
     }
 
+    @Test
+    void mergesExclusiveAttemptAloneUntilItsFirstCheckpoint() {
+        worker.start();
+        loop.advanceTime(Duration.ZERO);
+        owner.grant.setIsExclusive(true);
+        assignJob(1);
+        owner.grant.setIsExclusive(false);
+        assignJob(2, /* isOverlapped= */ true);
+        assertThat(listRefusedAssignmentIds()).containsExactly(2L);
+
+        merge.progress = new MergeRunner.MergeProgress(
+                1, 0.5, Checkpoint.newBuilder().setInputRowCount(1).build(), 0);
+        loop.advanceTime(Duration.ofSeconds(2));
+        assignJob(3);
+
+        assertThat(merge.startCount).isEqualTo(2);
+    }
+
+    @Test
+    void startsExclusiveMergeOnlyAfterOthersHaveStopped() {
+        worker.start();
+        loop.advanceTime(Duration.ZERO);
+        assignJob(1);
+        owner.grant.setIsExclusive(true);
+        assignJob(2);
+        assertThat(merge.isInterrupted).isTrue();
+        assertThat(merge.startCount).isOne();
+
+        merge.result.complete(Checkpoint.getDefaultInstance());
+        loop.advanceTime(Duration.ZERO);
+
+        assertThat(merge.startCount).isEqualTo(2);
+    }
+
+    @Test
+    void refusesJobAndSlotOfHungMergeUntilItStops() {
+        worker.start();
+        loop.advanceTime(Duration.ZERO);
+        assignJob(1, "hung", false);
+        owner.renewalError = ErrorCode.FENCED;
+        loop.advanceTime(Duration.ofSeconds(5));
+        owner.renewalError = null;
+
+        assignJob(2, "hung", false);
+        assignJob(3);
+        assignJob(4);
+        assertThat(listRefusedAssignmentIds()).containsExactly(1L, 2L, 4L);
+
+        merge.result.complete(Checkpoint.getDefaultInstance());
+        loop.advanceTime(Duration.ZERO);
+        assignJob(5, "hung", false);
+        assertThat(merge.startCount).isEqualTo(3);
+    }
+
+    private List<Long> listRefusedAssignmentIds() {
+        return updates.stream()
+                .flatMap(update -> update.getEndedAssignmentsList().stream())
+                .filter(end -> end.getReason() == AssignmentEnd.Reason.UNREACHABLE)
+                .map(AssignmentEnd::getAssignmentId)
+                .toList();
+    }
+
     private void assignJob(long assignmentId) {
         assignJob(assignmentId, /* isOverlapped= */ false);
     }
 
     private void assignJob(long assignmentId, boolean isOverlapped) {
+        assignJob(assignmentId, "job-" + assignmentId, isOverlapped);
+    }
+
+    private void assignJob(long assignmentId, String jobId, boolean isOverlapped) {
         directives.onNext(ExecutorDirective.newBuilder()
                 .addAssignments(Assignment.newBuilder()
                         .setAssignmentId(assignmentId)
                         .setIsOverlapped(isOverlapped)
-                        .setJob(JobDescriptor.newBuilder().setGroupName("default")))
+                        .setJob(JobDescriptor.newBuilder().setJobId(jobId).setGroupName("default")))
                 .build());
         loop.advanceTime(Duration.ZERO);
     }

@@ -12,11 +12,14 @@ final class FakeMerge implements MergeRunner, MergeRunner.MergeTask {
     AttemptGrant startedGrant;
     AttemptLease lease;
     boolean isInterrupted;
+    boolean isTransferring;
+    int startCount;
     StoreWaits storeWaits = new StoreWaits(0, 0);
 
     @Override
     public MergeTask startMerge(AttemptGrant grant, AttemptLease attemptLease) {
         startedGrant = grant;
+        startCount++;
         lease = attemptLease;
         return this;
     }
@@ -29,6 +32,11 @@ final class FakeMerge implements MergeRunner, MergeRunner.MergeTask {
     @Override
     public StoreWaits getStoreWaits() {
         return storeWaits;
+    }
+
+    @Override
+    public boolean isTransferring() {
+        return isTransferring;
     }
 
     @Override

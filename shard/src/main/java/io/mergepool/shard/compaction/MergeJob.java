@@ -33,6 +33,7 @@ public final class MergeJob {
         long checkpointNanos;
 
         long progressCounter;
+        boolean isMerging;
 
         Attempt(AttemptToken token, Set<String> inputNames, Checkpoint initialCheckpoint, long startNanos) {
             this.token = token;
@@ -98,7 +99,7 @@ public final class MergeJob {
     int submissionNumber;
     int attemptNumber;
     int failureCount;
-    /** Attempts that vanished without a report since the checkpoint last advanced. */
+    /** Attempts that vanished during their merge, without a report, since the checkpoint last advanced. */
     int lostAttemptCount;
 
     long retryNanos;

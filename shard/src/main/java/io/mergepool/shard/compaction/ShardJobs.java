@@ -43,7 +43,10 @@ import org.slf4j.LoggerFactory;
 /** The authority over one shard's jobs: it grants, renews and fences attempts, and decides on their results. */
 public final class ShardJobs {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardJobs.class);
-    /** Executors die for reasons of their own, so only further losses without progress count as the job's failures. */
+    /**
+     * Executors die for reasons of their own, and of their other jobs. After this many losses without progress the job's attempts
+     * are exclusive, and only the losses of those count as its failures.
+     */
     private static final int MAX_LOST_ATTEMPT_COUNT = 3;
 
     private static final int MAX_BACKOFF_FACTOR = 128;
@@ -266,6 +269,8 @@ public final class ShardJobs {
                 .setStore(context.configuration.storeLocation())
                 .setSpecification(job.specification)
                 .setCheckpoint(job.checkpoint)
+                .setIsExclusive(job.lostAttemptCount >= MAX_LOST_ATTEMPT_COUNT
+                        && SafetyRule.REPEATEDLY_LOST_JOB_MERGES_ALONE.isEnforced())
                 .setOutputPrefix(attempt.outputPrefix)
                 .build();
     }
@@ -295,6 +300,7 @@ public final class ShardJobs {
             throw JobDirectory.createFencedError(request.getToken());
         }
         attempt.renewalNanos = context.loop.getNanoTime();
+        attempt.isMerging |= request.getIsMerging();
         if (request.getProgressCounter() > attempt.progressCounter) {
             attempt.progressCounter = request.getProgressCounter();
             attempt.progressNanos = attempt.renewalNanos;
@@ -318,6 +324,8 @@ public final class ShardJobs {
             shard.getCollector().requestSweep();
         }
         if (runningJob.isEmpty()) {
+            // The executor has survived, so a slow link or a pause lost the attempt.
+            Optional.ofNullable(jobs.get(request.getToken().getJobId())).ifPresent(job -> job.lostAttemptCount = 0);
             return JobDirectory.rejectReport(
                     JobDirectory.createFencedError(request.getToken()).getMessage());
         }
@@ -387,12 +395,14 @@ public final class ShardJobs {
     }
 
     private void recordLostAttempt(MergeJob job, String cause) {
-        long lostMillis = (context.loop.getNanoTime() - requireNonNull(job.runningAttempt).checkpointNanos) / 1_000_000;
+        MergeJob.Attempt attempt = requireNonNull(job.runningAttempt);
+        long lostMillis = (context.loop.getNanoTime() - attempt.checkpointNanos) / 1_000_000;
         LOGGER.info(
                 "Fenced {} on executor {}, lostMillis={}: {}", describeJob(job), job.executorName, lostMillis, cause);
         job.runningAttempt = null;
         job.state = JobStatus.State.QUEUED;
-        if (++job.lostAttemptCount > MAX_LOST_ATTEMPT_COUNT) {
+        if ((attempt.isMerging || SafetyRule.ONLY_LOST_MERGE_COUNTS_AGAINST_JOB.isRemoved())
+                && ++job.lostAttemptCount > MAX_LOST_ATTEMPT_COUNT) {
             failJob(job, job.lostAttemptCount + " attempts in a row ended without a report; in the last, " + cause);
         }
     }
