@@ -17,6 +17,9 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.arrow.vector.BitVector;
+import org.apache.arrow.vector.IntVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -152,10 +155,16 @@ class RowRemovalTest {
                 "CREATE TABLE u (k INT PRIMARY KEY) WITH (version_column = 'k')")) {
             assertFails(ErrorCode.INVALID_ARGUMENT, () -> client.execute(sql));
         }
-        BatchWriter writer = new BatchWriter(client, "t");
-        writer.deleteRow(Map.of("k", 1));
-        assertFails(ErrorCode.INVALID_ARGUMENT, writer::flush);
-        assertFails(ErrorCode.INVALID_ARGUMENT, writer::close);
+        try (BatchWriter writer = new BatchWriter(client, "t");
+                IntVector keys = new IntVector("k", client.getAllocator());
+                BitVector tombstones = new BitVector(MergepoolClient.DELETED_COLUMN, client.getAllocator())) {
+            assertFails(ErrorCode.INVALID_ARGUMENT, () -> writer.deleteRow(Map.of("k", 1)));
+            keys.setSafe(0, 1);
+            keys.setValueCount(1);
+            tombstones.setSafe(0, 1);
+            tombstones.setValueCount(1);
+            assertFails(ErrorCode.INVALID_ARGUMENT, () -> client.ingest("t", VectorSchemaRoot.of(keys, tombstones)));
+        }
     }
 
     private static void insertRows(MergepoolClient client, String... partitions) {
