@@ -19,6 +19,8 @@ public enum ErrorReason {
     BULK_COMMIT_IN_PROGRESS,
     /** An owner is still preparing the commit record of a bulk commit, or has room for it only after merges. Send it again. */
     BULK_COMMIT_NOT_READY,
+    /** The leader has had no memory for a commit record. Ask it again. */
+    LEADER_MEMORY_FULL,
     /** An owner no longer has, or never had, a shard's state at the commit position of a query. */
     POSITION_UNAVAILABLE,
     /** A query has waited the whole request timeout for the log of its shards. */

@@ -102,7 +102,8 @@ final class RandomScenario {
                 LogConfiguration.DEFAULT.leaderTimeout().multipliedBy(simulator.drawElement(List.of(1, 3))),
                 20,
                 1 << 20,
-                simulator.drawMillis(500, 15_000));
+                simulator.drawMillis(500, 15_000),
+                simulator.drawElement(List.of(32L << 10, 256L << 10, Long.MAX_VALUE)));
         JobConfiguration defaults = JobConfiguration.DEFAULT;
         JobConfiguration jobs = new JobConfiguration(
                 defaults.attemptLease(),

@@ -142,6 +142,9 @@ final class ScriptedCluster {
 
     SimulatedNode owner;
 
+    /** The {@code LogConfiguration.maxCapacityBytes} of the nodes that start from now on. */
+    long leaderCapacityBytes = Long.MAX_VALUE;
+
     private boolean hasTable;
 
     ScriptedCluster() {
@@ -157,18 +160,19 @@ final class ScriptedCluster {
     }
 
     ScriptedCluster(BacklogBound bound, TestTable table, RequestConfiguration requests) {
-        cluster = new SimulatedCluster(simulator, table, name -> createConfiguration(name, bound, requests));
+        cluster = new SimulatedCluster(
+                simulator, table, name -> createConfiguration(name, bound, requests, leaderCapacityBytes));
         owner = startNode("first");
         createShard(SHARD, "tenant");
     }
 
     /** Production timing, except that rows are flushed and their deltas submitted within seconds. */
     static ShardHostConfiguration createConfiguration(String name, BacklogBound bound) {
-        return createConfiguration(name, bound, RequestConfiguration.DEFAULT);
+        return createConfiguration(name, bound, RequestConfiguration.DEFAULT, Long.MAX_VALUE);
     }
 
     private static ShardHostConfiguration createConfiguration(
-            String name, BacklogBound bound, RequestConfiguration requests) {
+            String name, BacklogBound bound, RequestConfiguration requests, long leaderCapacityBytes) {
         return new ShardHostConfiguration(
                 SimulatedCluster.GROUP_NAME,
                 name,
@@ -183,7 +187,8 @@ final class ScriptedCluster {
                         LogConfiguration.DEFAULT.leaderTimeout(),
                         1000,
                         1L << 30,
-                        Duration.ofSeconds(3)),
+                        Duration.ofSeconds(3),
+                        leaderCapacityBytes),
                 JobConfiguration.DEFAULT,
                 new MergePolicyConfiguration(6, 12, 100, 1L << 30, 1L << 20, Duration.ZERO, Duration.ofDays(1)),
                 requests,

@@ -26,8 +26,12 @@ final class HedgingPolicy {
     private final Semaphore latePermits = new Semaphore(32);
     private final AtomicLong meanLatencyNanos = new AtomicLong(MIN_EARLY_DELAY.toNanos() * 2);
 
+    static Duration computeTransferTime(long transferBytes) {
+        return Duration.ofMillis(transferBytes / TRANSFER_BYTES_PER_MILLI);
+    }
+
     List<Hedge> planHedges(long transferBytes) {
-        Duration transferTime = Duration.ofMillis(transferBytes / TRANSFER_BYTES_PER_MILLI);
+        Duration transferTime = computeTransferTime(transferBytes);
         Duration slowLatency = Duration.ofNanos(LATENCY_FACTOR * meanLatencyNanos.get());
         return List.of(
                 new Hedge(Comparators.max(MIN_EARLY_DELAY.plus(transferTime), slowLatency), earlyPermits),

@@ -55,6 +55,7 @@ public final class RetryingStore implements AutoCloseable {
     private final ObjectStore store;
     private final EventLoop loop;
     private final StoreHealth health;
+    private final ReadLimiter readLimiter;
     private final StoreRetries retries;
     private final StoreRetries leaseRetries;
     private final HedgingPolicy readHedging = new HedgingPolicy();
@@ -62,6 +63,12 @@ public final class RetryingStore implements AutoCloseable {
     private final HedgingPolicy writeHedging = new HedgingPolicy();
 
     public RetryingStore(ObjectStore store, EventLoop loop, RandomGenerator random) {
+        this(store, loop, random, ReadLimiter.createUnlimited());
+    }
+
+    /** @param readLimiter admits each attempt to read an object whose size is known, and the read-back of each conditional write */
+    public RetryingStore(ObjectStore store, EventLoop loop, RandomGenerator random, ReadLimiter readLimiter) {
+        this.readLimiter = readLimiter;
         this.store = store instanceof S3ObjectStore s3Store ? s3Store.withoutRetries() : store;
         this.loop = loop;
         this.health = store.getHealth();
@@ -87,16 +94,40 @@ public final class RetryingStore implements AutoCloseable {
 
     /** Like {@link #get(String)}, but fails with UNAVAILABLE if an attempt fails after {@code retryTimeout}. */
     public CompletableFuture<Optional<StoredObject>> get(String key, Duration retryTimeout) {
+        return get(key, 0, retryTimeout, () -> true);
+    }
+
+    /**
+     * Like {@link #get(String, Duration)}, for an object of {@code expectedBytes}.
+     *
+     * @param isNeeded is asked before each attempt, on any thread. If it is false, the result is empty
+     */
+    public CompletableFuture<Optional<StoredObject>> get(
+            String key, long expectedBytes, Duration retryTimeout, BooleanSupplier isNeeded) {
         long startNanos = loop.getNanoTime();
-        return retries.createRequest(() -> store.get(key)
+        return retries.<ReadResult>createRequest(isPending -> readObject(
+                                key, expectedBytes, () -> isPending.getAsBoolean() && isNeeded.getAsBoolean())
                         .thenApply(object -> new ReadResult(object, null))
                         .exceptionallyCompose(error -> loop.getNanoTime() - startNanos < retryTimeout.toNanos()
                                 ? CompletableFuture.failedFuture(error)
                                 : CompletableFuture.completedFuture(
                                         new ReadResult(Optional.empty(), GrpcErrors.toMergepoolException(error)))))
-                .setHedging(readHedging, 0)
+                .setHedging(readHedging, expectedBytes)
                 .sendRequest()
                 .thenApply(ReadResult::getObjectOrThrow);
+    }
+
+    /** Sends one attempt once the limiter admits it, unless {@code isNeeded} is false by then. */
+    private CompletableFuture<Optional<StoredObject>> readObject(
+            String key, long expectedBytes, BooleanSupplier isNeeded) {
+        return readLimiter.runRead(
+                expectedBytes,
+                () -> isNeeded.getAsBoolean() ? store.get(key) : CompletableFuture.completedFuture(Optional.empty()));
+    }
+
+    /** Returns the time after which the transfer of {@code sizeBytes} is slow enough for a hedge. */
+    public static Duration computeTransferTimeout(long sizeBytes) {
+        return HedgingPolicy.computeTransferTime(sizeBytes);
     }
 
     /**
@@ -106,12 +137,18 @@ public final class RetryingStore implements AutoCloseable {
      */
     public CompletableFuture<Optional<StoredObject>> getWithFallback(
             String key, Function<ObjectAttributes, Optional<byte[]>> fallback) {
+        return getWithFallback(key, 0, fallback);
+    }
+
+    /** Like {@link #getWithFallback(String, Function)}, for an object of {@code expectedBytes}. */
+    public CompletableFuture<Optional<StoredObject>> getWithFallback(
+            String key, long expectedBytes, Function<ObjectAttributes, Optional<byte[]>> fallback) {
         AtomicInteger failureCount = new AtomicInteger();
-        return retries.createRequest(() -> store.get(key)
+        return retries.<Optional<StoredObject>>createRequest(isPending -> readObject(key, expectedBytes, isPending)
                         .exceptionallyCompose(error -> failureCount.incrementAndGet() < FAILURES_BEFORE_FALLBACK
                                 ? CompletableFuture.failedFuture(error)
                                 : applyFallback(key, fallback, error)))
-                .setHedging(readHedging, 0)
+                .setHedging(readHedging, expectedBytes)
                 .sendRequest();
     }
 
@@ -257,7 +294,8 @@ public final class RetryingStore implements AutoCloseable {
         return newEtag.isPresent()
                 ? CompletableFuture.completedFuture(
                         new WriteResult(true, Optional.of(new StoredObject(body, newEtag.get()))))
-                : store.get(key).thenApply(current -> classifyReadBack(key, body, expectedEtag, current));
+                : readObject(key, body.length, () -> true)
+                        .thenApply(current -> classifyReadBack(key, body, expectedEtag, current));
     }
 
     private static WriteResult classifyReadBack(

@@ -13,6 +13,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +63,11 @@ final class StoreRetries implements AutoCloseable {
 
     /** @param attempt sends the request once; must not block */
     <T> Request<T> createRequest(Supplier<CompletableFuture<T>> attempt) {
+        return new Request<>(_ -> attempt.get());
+    }
+
+    /** @param attempt as above. Its argument returns whether the request still lacks a result, and is thread-safe */
+    <T> Request<T> createRequest(Function<BooleanSupplier, CompletableFuture<T>> attempt) {
         return new Request<>(attempt);
     }
 
@@ -77,7 +84,7 @@ final class StoreRetries implements AutoCloseable {
     }
 
     final class Request<T> {
-        private final Supplier<CompletableFuture<T>> attempt;
+        private final Function<BooleanSupplier, CompletableFuture<T>> attempt;
         private final CompletableFuture<T> result = new CompletableFuture<>();
         private final long startNanos = loop.getNanoTime();
         private final List<EventLoop.Timer> hedgeTimers = new ArrayList<>(2);
@@ -90,7 +97,7 @@ final class StoreRetries implements AutoCloseable {
         private boolean mayBeApplied;
         private boolean isDone;
 
-        private Request(Supplier<CompletableFuture<T>> attempt) {
+        private Request(Function<BooleanSupplier, CompletableFuture<T>> attempt) {
             this.attempt = attempt;
         }
 
@@ -151,7 +158,7 @@ final class StoreRetries implements AutoCloseable {
                 failAsClosed();
                 return;
             }
-            var _ = attempt.get()
+            var _ = attempt.apply(() -> !result.isDone())
                     .whenComplete((value, error) -> completionExecutor.execute(() -> {
                         if (error != null) {
                             handleFailure(GrpcErrors.toMergepoolException(error))

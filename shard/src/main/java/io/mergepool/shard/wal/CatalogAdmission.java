@@ -12,6 +12,7 @@ import io.mergepool.shard.catalog.CatalogEditor;
 import io.mergepool.shard.catalog.CatalogPreconditions;
 import io.mergepool.shard.catalog.StreamCatalog;
 import io.mergepool.shard.catalog.TableColumns;
+import io.mergepool.shard.wal.TableEditLogger.TableEdit;
 import java.util.List;
 import java.util.Optional;
 
@@ -107,21 +108,36 @@ final class CatalogAdmission {
         }
     }
 
+    private static List<TableEdit> listTableEdits(CatalogEdit edit, CatalogChange change) {
+        if (edit.hasAddColumn()) {
+            return List.of(TableEdit.createSchemaExtension(change.getTenant().getTables(0)));
+        }
+        if (edit.hasDropPartitions()) {
+            return List.of(TableEdit.createPartitionDrop(
+                    change.getTenant().getTables(0), edit.getDropPartitions().getPartitions()));
+        }
+        return listUnfinishedTables(edit).stream()
+                .map(TableEdit::createSchemaExtension)
+                .toList();
+    }
+
+    /** Returns whether no other entry may share the slot of {@code change}. */
+    static boolean needsOwnSlot(CatalogEdit edit, CatalogChange change) {
+        return listTableEdits(edit, change).stream().anyMatch(TableEdit::needsOwnSlot);
+    }
+
+    /** Returns whether {@code change} has to wait for earlier edits of its table. */
+    boolean isDelayed(CatalogEdit edit, CatalogChange change) {
+        return listTableEdits(edit, change).stream().anyMatch(tableEdits::isDelayed);
+    }
+
     /** Adds {@code change}, and the entries for its table's shards, to the open slot. */
     void logChange(CatalogEdit edit, CatalogChange change, boolean mayUseReserve) {
         pipeline.addCatalogChange(change, mayUseReserve);
-        listUnfinishedTables(edit)
-                .forEach(table ->
-                        tableEdits.logSchemaExtension(table.getTableId(), table.getShardCount(), table.getSchema()));
-        if (edit.hasAddColumn()) {
-            TenantTable table = change.getTenant().getTables(0);
-            tableEdits.logSchemaExtension(table.getTableId(), table.getShardCount(), table.getSchema());
-        } else if (edit.hasDropPartitions()) {
-            TenantTable table = change.getTenant().getTables(0);
-            tableEdits.logPartitionDrop(
-                    table.getTableId(),
-                    table.getShardCount(),
-                    edit.getDropPartitions().getPartitions());
-        }
+        listTableEdits(edit, change).forEach(tableEdits::logEdit);
+    }
+
+    void handleTick() {
+        tableEdits.removeFlushedEdits();
     }
 }

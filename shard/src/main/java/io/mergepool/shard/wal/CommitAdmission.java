@@ -74,8 +74,11 @@ final class CommitAdmission {
         this.index = index;
         this.catalog = catalog;
         this.credits = new CreditPolicy(term, shards);
-        this.waitingCommits =
-                new WaitingCommits(term.host.configuration.backlogBound().maxBytes() / 4);
+        // A tenant's waiting records thus leave room in its share of the budget for those that need not wait.
+        InboundRecords records = term.memory.records;
+        this.waitingCommits = new WaitingCommits(
+                Math.min(term.host.configuration.backlogBound().maxBytes() / 4, records.getBudgetBytes()),
+                records.getMaxSmallRecordBytes());
         this.demands = demands;
         this.bulkCommits = new OpenBulkCommits(term, shards);
         long conflictBytes = Math.clamp(
@@ -153,7 +156,7 @@ final class CommitAdmission {
             pipeline.runAfterCommit(() -> {});
         }
 
-        if (commit.blockedBatches.isEmpty() && !pipeline.isFull() && (!index.isFull() || commit.mayUseReserve())) {
+        if (commit.blockedBatches.isEmpty() && hasLogCapacity(commit) && (!index.isFull() || commit.mayUseReserve())) {
             logCommit(commit, claim);
         } else if (tryWait(commit)) {
             demands.addDemands(commit);
@@ -166,6 +169,15 @@ final class CommitAdmission {
             }
             retryWhenPipelineHasRoom();
         }
+    }
+
+    /** A record without rows never waits behind rows. */
+    private boolean hasLogCapacity(PendingCommit commit) {
+        return !(pipeline.isFull() && OutboundRecords.hasRows(commit.request.getCommit()))
+                && !commit.catalogChange
+                        .filter(change ->
+                                catalog.isDelayed(commit.request.getCommit().getCatalogEdit(), change))
+                        .isPresent();
     }
 
     /** A begin or abort record needs nothing of the owner, which applies it in memory. */
@@ -374,8 +386,15 @@ final class CommitAdmission {
             catalog.prepareSlot();
         }
         Optional<BulkStep> bulkStep = OpenBulkCommits.findStep(commit);
-        if (bulkStep.isPresent()) {
+        boolean needsOwnSlot = bulkStep.isPresent()
+                || commit.catalogChange
+                        .filter(change -> CatalogAdmission.needsOwnSlot(
+                                commit.request.getCommit().getCatalogEdit(), change))
+                        .isPresent();
+        if (needsOwnSlot) {
             pipeline.finishSlot();
+        }
+        if (bulkStep.isPresent()) {
             bulkCommits.recordStep(commit, bulkStep.get(), pipeline.getOpenSlot());
             if (bulkStep.get().hasBegin()) {
                 priorities.recordBulkProgress(
@@ -400,7 +419,7 @@ final class CommitAdmission {
             }
         });
         addEntries(commit, commit.batches, claim);
-        if (bulkStep.isPresent()) {
+        if (needsOwnSlot) {
             pipeline.finishSlot();
         }
         CommitOutcome outcome = bulkCommits.findBeginOutcome(commit).orElse(commit.record.getOutcome());
@@ -531,14 +550,12 @@ final class CommitAdmission {
     }
 
     long getMemoryBytes() {
-        return waitingCommits.getTotalBytes()
-                + conflicts.getSizeBytes()
-                + priorities.getSizeBytes()
-                + chains.getSizeBytes();
+        return conflicts.getSizeBytes() + priorities.getSizeBytes() + chains.getSizeBytes();
     }
 
     void handleTick() {
         credits.handleTick();
+        catalog.handleTick();
         conflicts.expireSnapshots(pipeline.getOpenSlot(), term.loop.getNanoTime());
         priorities.removeExpiredPriorities();
         releaseTombstoneHolds();

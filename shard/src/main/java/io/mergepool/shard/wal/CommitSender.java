@@ -9,6 +9,7 @@ import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.CommitRefusal;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
+import io.mergepool.protocol.ReservationRequest;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.HostContext;
 import java.time.Duration;
@@ -19,7 +20,8 @@ import java.util.function.Supplier;
 
 /**
  * Sends one commit record to its stream's leader until it is durable or refused. Repeating a call with an unknown outcome is safe
- * because of the record's request identity. The calls run one after another, on any thread. An IndexQuery is sent likewise.
+ * because of the record's request identity. A record that exceeds this node's window first gets a reservation from the leader. The calls
+ * run one after another, on any thread. An IndexQuery is sent likewise.
  */
 public final class CommitSender {
     /** Decides whether a record is sent again. It runs on the event loop, and must not block. */
@@ -48,6 +50,7 @@ public final class CommitSender {
 
     private static final Duration WITHDRAWAL_INTERVAL = Duration.ofMillis(200);
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration OVERLOAD_RETRY_AFTER = Duration.ofSeconds(1);
 
     private final HostContext context;
     private final LeaderConnection connection;
@@ -59,7 +62,11 @@ public final class CommitSender {
     /** The time of the first call, or of the last answer that the record is queued behind a statement. */
     private long startNanos;
 
+    /** The time of the first request for the reservation that the record waits for. */
+    private OptionalLong reservationStartNanos = OptionalLong.empty();
+
     private int retryIndex;
+    private boolean hasFailedCall;
     private boolean hasUnknownOutcome;
 
     CommitSender(HostContext context, LeaderConnection connection, LogRequest request, RetryCheck retryCheck) {
@@ -87,14 +94,59 @@ public final class CommitSender {
     }
 
     private void sendRecord() {
+        if (!request.hasCommit()) {
+            startAttempt(request.toBuilder(), () -> {});
+            return;
+        }
+        long sizeBytes = OutboundRecords.computeRecordBytes(request.getCommit());
+        LogRequest.Builder operation = request.toBuilder().setRecordBytes(sizeBytes);
+        connection
+                .getWindow()
+                .tryAcquireBytes(request.getCommit(), sizeBytes)
+                .ifPresentOrElse(release -> startAttempt(operation, release), () -> requestReservation(operation));
+    }
+
+    /** A failure of this call leaves no outcome unknown, because it carries no record. */
+    private void requestReservation(LogRequest.Builder operation) {
+        long nowNanos = context.loop.getNanoTime();
+        reservationStartNanos = OptionalLong.of(reservationStartNanos.orElse(nowNanos));
+        ReservationRequest.Builder reservation = ReservationRequest.newBuilder()
+                .setTenantName(request.getCommit().getRecord().getTenantName())
+                .setSizeBytes(operation.getRecordBytes())
+                .setHasRows(OutboundRecords.hasRows(request.getCommit()))
+                .setWaitedNanos(nowNanos - reservationStartNanos.orElseThrow());
+        var _ = connection
+                .callLeader(LogRequest.newBuilder().setReservationRequest(reservation))
+                .whenComplete((response, error) -> {
+                    if (error == null && response.hasReservationId()) {
+                        startAttempt(operation.setReservationId(response.getReservationId()), () -> {});
+                        return;
+                    }
+                    hasFailedCall |= error != null;
+                    scheduleRetry(
+                            error == null
+                                    ? CommitMessages.createError(response.getRefusal())
+                                    : GrpcErrors.toMergepoolException(error),
+                            Optional.empty());
+                });
+    }
+
+    /** @param windowRelease runs when the attempt has ended */
+    private void startAttempt(LogRequest.Builder operation, Runnable windowRelease) {
+        reservationStartNanos = OptionalLong.empty();
         var _ = retryCheck
                 .startAttempt(() -> context.executeOnLoop(this::withdrawRecord))
                 .whenComplete((deadlineNanos, error) -> {
                     if (error == null) {
-                        callLeader(deadlineNanos);
-                    } else {
-                        failCommit(GrpcErrors.toMergepoolException(error));
+                        callLeader(operation, deadlineNanos, windowRelease);
+                        return;
                     }
+                    windowRelease.run();
+                    if (operation.hasReservationId()) {
+                        var _ = connection.callLeader(
+                                LogRequest.newBuilder().setCancelledReservationId(operation.getReservationId()));
+                    }
+                    failCommit(GrpcErrors.toMergepoolException(error));
                 });
     }
 
@@ -107,13 +159,15 @@ public final class CommitSender {
         }
     }
 
-    private void callLeader(OptionalLong deadlineNanos) {
-        var _ = connection.callLeader(request.toBuilder(), deadlineNanos).whenComplete((response, error) -> {
+    private void callLeader(LogRequest.Builder operation, OptionalLong deadlineNanos, Runnable windowRelease) {
+        var _ = connection.callLeader(operation, deadlineNanos).whenComplete((response, error) -> {
+            windowRelease.run();
             if (error != null
                     && request.hasCatalogFetch()
                     && MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA)) {
                 result.completeExceptionally(error);
             } else if (error != null) {
+                hasFailedCall = true;
                 hasUnknownOutcome = true;
                 scheduleRetry(GrpcErrors.toMergepoolException(error), Optional.empty());
             } else if (response.hasRefusal()) {
@@ -161,10 +215,11 @@ public final class CommitSender {
     }
 
     private void scheduleRetry(MergepoolException cause, Optional<ShardId> unavailableShard) {
+        long sentBytes = reservationStartNanos.isPresent() ? 0 : request.getSerializedSize();
         // The random generator belongs to the event loop.
         context.loop.execute(() -> context.loop.schedule(
                 BACKOFF.computeDelay(retryIndex++, context.environment.random())
-                        .plus(DELAY_PER_BYTE.multipliedBy(request.getSerializedSize())),
+                        .plus(DELAY_PER_BYTE.multipliedBy(sentBytes)),
                 () -> retryCommit(cause, unavailableShard)));
     }
 
@@ -176,13 +231,21 @@ public final class CommitSender {
             failCommit(error);
             return;
         }
-        if (context.hasElapsed(startNanos, TIMEOUT)) {
+        boolean hasTimedOut = context.hasElapsed(startNanos, TIMEOUT);
+        if (hasTimedOut && cause.getReason() == ErrorReason.LEADER_MEMORY_FULL) {
+            failCommit(new MergepoolException(
+                    ErrorCode.RETRY_LATER,
+                    "The write has waited %d s: %s. Retry after %d ms"
+                            .formatted(TIMEOUT.toSeconds(), cause.getMessage(), OVERLOAD_RETRY_AFTER.toMillis()),
+                    null,
+                    OVERLOAD_RETRY_AFTER));
+        } else if (hasTimedOut) {
             failCommit(new MergepoolException(
                     ErrorCode.UNAVAILABLE,
                     "The log was unavailable for %d s: %s".formatted(TIMEOUT.toSeconds(), cause.getMessage()),
                     cause));
         } else {
-            if (hasUnknownOutcome && request.getCommit().getWritesCount() == 0) {
+            if (hasFailedCall && request.getCommit().getWritesCount() == 0) {
                 // The stream may have no shard, and then no owner replaces its leader.
                 connection.checkLeader();
             }

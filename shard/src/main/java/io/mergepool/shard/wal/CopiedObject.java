@@ -45,9 +45,9 @@ record CopiedObject(List<String> keys, Predicate<byte[]> validator, UnaryOperato
      * @param isNeeded is asked before the writes
      */
     CompletableFuture<Boolean> restoreKeys(
-            RetryingStore store, TransferClass smallUploadClass, BooleanSupplier isNeeded) {
+            RetryingStore store, long expectedBytes, TransferClass smallUploadClass, BooleanSupplier isNeeded) {
         List<CompletableFuture<Optional<StoredObject>>> reads = keys.stream()
-                .map(key -> store.getWithFallback(key, _ -> Optional.of(new byte[0])))
+                .map(key -> store.getWithFallback(key, expectedBytes, _ -> Optional.of(new byte[0])))
                 .toList();
         return HostContext.combineFutures(reads).thenCompose(_ -> {
             List<Optional<byte[]>> intactBodies = reads.stream()

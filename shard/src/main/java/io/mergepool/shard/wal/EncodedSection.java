@@ -1,25 +1,48 @@
 package io.mergepool.shard.wal;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.protocol.LogEntry;
+import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.LogSection;
 import io.mergepool.protocol.LogVolume;
 import io.mergepool.protocol.ShardId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A serialized {@link LogSection}, which a leader copies into its slot and into a fetch response without visiting its entries. In
  * a large group an entry has only a few rows. See journal/commit-log-at-scale.md.
  *
  * @param bytes shares no array with another section
- * @param isTableEdit whether the slot may store it in a range, because its only entry is a table edit
+ * @param tableEdit the section's only entry if that is a table edit, which {@code bytes} then lacks. A slot stores it once for a range
+ *     of shards, and a fetch response once for all
  */
-record EncodedSection(ShardId shard, long slot, ByteString bytes, boolean isTableEdit) {
+record EncodedSection(
+        ShardId shard,
+        long slot,
+        ByteString bytes,
+        @Nullable SharedEntry tableEdit) {
+    /** One entry of the sections of {@code shardCount} shards. */
+    record SharedEntry(LogEntry entry, int shardCount) {}
+
+    /** The objects that describe a section, and its node in a {@link SectionBuffer}. */
+    static final int OVERHEAD_BYTES = 128;
+
+    /** A column of a parsed schema takes about 100 bytes besides its name. */
+    private static final int HEAP_BYTES_PER_EDIT_BYTE = 4;
+
     /** Serializes each entry when it is added, while its rows are in the CPU's cache. */
     static final class Builder {
         /** Room for the fields besides the entries. */
@@ -31,10 +54,25 @@ record EncodedSection(ShardId shard, long slot, ByteString bytes, boolean isTabl
         private static final int MAX_REUSED_CAPACITY_RATIO = 8;
 
         private ByteOutput output = new ByteOutput(0);
-        private boolean isTableEdit;
+        private @Nullable SharedEntry tableEdit;
+
+        void addTableEdit(SharedEntry edit) {
+            if (output.getSize() == 0 && tableEdit == null && SafetyRule.TABLE_EDIT_IS_HELD_ONCE.isEnforced()) {
+                tableEdit = edit;
+            } else {
+                addEntry(edit.entry());
+            }
+        }
 
         void addEntry(LogEntry entry) {
-            isTableEdit = output.getSize() == 0 && ShardLog.isTableEdit(entry);
+            if (tableEdit != null) {
+                encodeEntry(tableEdit.entry());
+                tableEdit = null;
+            }
+            encodeEntry(entry);
+        }
+
+        private void encodeEntry(LogEntry entry) {
             int sizeBytes = CodedOutputStream.computeMessageSize(LogSection.ENTRIES_FIELD_NUMBER, entry);
             int offset = output.getSize();
             byte[] data = output.reserve(sizeBytes + HEADER_BYTES);
@@ -66,8 +104,77 @@ record EncodedSection(ShardId shard, long slot, ByteString bytes, boolean isTabl
                     : UnsafeByteOperations.unsafeWrap(data, 0, sizeBytes);
             output = isReused ? output : new ByteOutput(0);
             output.setSize(0);
-            return new EncodedSection(shard, slot, bytes, isTableEdit);
+            EncodedSection section = new EncodedSection(shard, slot, bytes, tableEdit);
+            tableEdit = null;
+            return section;
         }
+    }
+
+    /** Encodes the {@code sections} of one decoded slot. Those of one range keep sharing their entry. */
+    static List<EncodedSection> encodeSections(List<LogSection> sections) {
+        Map<LogEntry, Integer> shardCountsByEdit = new IdentityHashMap<>();
+        sections.stream()
+                .filter(EncodedSection::isTableEdit)
+                .forEach(section -> shardCountsByEdit.merge(section.getEntries(0), 1, Integer::sum));
+        return sections.stream()
+                .map(section -> isTableEdit(section)
+                        ? new EncodedSection(
+                                section.getShard(),
+                                section.getSlot(),
+                                section.toBuilder().clearEntries().build().toByteString(),
+                                new SharedEntry(
+                                        section.getEntries(0),
+                                        requireNonNull(shardCountsByEdit.get(section.getEntries(0)))))
+                        : new EncodedSection(section.getShard(), section.getSlot(), section.toByteString(), null))
+                .toList();
+    }
+
+    private static boolean isTableEdit(LogSection section) {
+        return section.getEntriesCount() == 1 && ShardLog.isTableEdit(section.getEntries(0));
+    }
+
+    long estimateMemoryBytes() {
+        return OVERHEAD_BYTES
+                + bytes.size()
+                + (tableEdit == null
+                        ? 0
+                        : (long) HEAP_BYTES_PER_EDIT_BYTE
+                                * tableEdit.entry().getSerializedSize()
+                                / tableEdit.shardCount());
+    }
+
+    /**
+     * Returns about how many bytes the owner receives and parses for this section.
+     *
+     * @param editIndexes the indexes of the response's table_edits, by identity
+     */
+    long addToResponse(LogResponse.Builder response, Map<LogEntry, Integer> editIndexes) {
+        if (tableEdit == null) {
+            response.addSections(bytes);
+            return bytes.size();
+        }
+        boolean isNew = editIndexes.putIfAbsent(tableEdit.entry(), editIndexes.size()) == null;
+        if (isNew) {
+            response.addTableEdits(tableEdit.entry());
+        }
+        response.addSections(bytes.concat(LogSection.newBuilder()
+                .setTableEditIndex(requireNonNull(editIndexes.get(tableEdit.entry())))
+                .build()
+                .toByteString()));
+        return OVERHEAD_BYTES + bytes.size() + (isNew ? tableEdit.entry().getSerializedSize() : 0);
+    }
+
+    /** Returns a view of the sections of a fetch response, with their table edits. */
+    static List<LogSection> parseSections(LogResponse response) {
+        return Lists.transform(response.getSectionsList(), bytes -> {
+            LogSection section = parseSection(bytes);
+            return section.hasTableEditIndex()
+                    ? section.toBuilder()
+                            .addEntries(response.getTableEdits(section.getTableEditIndex()))
+                            .clearTableEditIndex()
+                            .build()
+                    : section;
+        });
     }
 
     /** The rows of the result alias {@code bytes}. */

@@ -70,6 +70,11 @@ final class LeaderConnection {
         return new Target(record, ConcurrentHashMap.newKeySet());
     }
 
+    /** Returns this node's window at the current leader. Thread-safe. */
+    OutboundRecords getWindow() {
+        return localLeaders.getWindow(target.record().getLeaderId());
+    }
+
     /** Thread-safe. Fails with UNAVAILABLE, and an unknown outcome, as soon as this node learns of another leader. */
     CompletableFuture<LogResponse> callLeader(LogRequest.Builder operation) {
         return sendCall(operation, OptionalLong.empty());
@@ -111,6 +116,7 @@ final class LeaderConnection {
             if (error == null) {
                 hasResponse = true;
                 localLeaders.leaseStamper.recordClock(leaderId, value.getClock());
+                localLeaders.getWindow(leaderId).setWindowBytes(value.getWindowBytes());
                 call.result().complete(value);
             } else {
                 hasFailure = true;

@@ -31,6 +31,7 @@ final class LeaderTerm {
     final SenderFence senderFence;
     final LogConfiguration configuration;
     final EventLoop loop;
+    final LeaderMemory memory;
     final RetryingStore store;
     final SlotReader slots = new SlotReader(this);
     final RollbackCheck rollbackCheck = new RollbackCheck(this);
@@ -44,12 +45,18 @@ final class LeaderTerm {
 
     /** @param previous the record that this term is about to replace */
     LeaderTerm(
-            HostContext host, SenderFence senderFence, int streamIndex, StoredStream previous, RandomGenerator random) {
+            HostContext host,
+            SenderFence senderFence,
+            LeaderMemory memory,
+            int streamIndex,
+            StoredStream previous,
+            RandomGenerator random) {
         this.host = host;
         this.senderFence = senderFence;
         this.configuration = host.configuration.log();
         this.loop = host.environment.leaderLoop();
-        this.store = new RetryingStore(host.environment.store(), loop, random);
+        this.memory = memory;
+        this.store = new RetryingStore(host.environment.store(), loop, random, memory.reads);
         this.streamIndex = streamIndex;
         this.number = previous.record().getTerm() + 1;
         this.stream = previous;

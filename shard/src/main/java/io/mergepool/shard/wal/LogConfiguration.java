@@ -10,6 +10,7 @@ import java.time.Duration;
  *
  * @param putsPerSecond a stream's budget at low load; see {@link SlotBudget}
  * @param leaderTimeout how long a leader may be silent before it is replaced. The other intervals derive from it
+ * @param maxCapacityBytes caps the heap capacity from which the limits of {@link LeaderMemory} derive
  */
 public record LogConfiguration(
         Duration minSlotInterval,
@@ -18,9 +19,17 @@ public record LogConfiguration(
         Duration leaderTimeout,
         long maxRetainedSlotCount,
         long maxRetainedBytes,
-        Duration maxRetainedAge) {
+        Duration maxRetainedAge,
+        long maxCapacityBytes) {
     public static final LogConfiguration DEFAULT = new LogConfiguration(
-            Duration.ofMillis(4), 27, 16, Duration.ofMillis(500), 2000, 256L << 20, Duration.ofSeconds(30));
+            Duration.ofMillis(4),
+            27,
+            16,
+            Duration.ofMillis(500),
+            2000,
+            256L << 20,
+            Duration.ofSeconds(30),
+            Long.MAX_VALUE);
 
     static final int TICKS_PER_LEADER_TIMEOUT = 5;
 
@@ -45,6 +54,7 @@ public record LogConfiguration(
                 maxRetainedSlotCount,
                 maxRetainedBytes,
                 maxRetainedAge);
+        checkArgument(maxCapacityBytes > 0, "Expected a positive limit: maxCapacityBytes=%s", maxCapacityBytes);
     }
 
     public LogConfiguration withPutsPerSecond(int newPutsPerSecond) {
@@ -55,7 +65,8 @@ public record LogConfiguration(
                 leaderTimeout,
                 maxRetainedSlotCount,
                 maxRetainedBytes,
-                maxRetainedAge);
+                maxRetainedAge,
+                maxCapacityBytes);
     }
 
     /** Returns {@link #maxRetainedAge}, or a multiple with which a node's rate of flushes does not grow with its shards. */

@@ -166,7 +166,7 @@ final class LogRepairer {
         List<Long> sizes = listSizes(object, sizesByKey);
         // Each key's body, and the one that is written.
         memory.setBytes((sizes.size() + 1) * Collections.max(sizes));
-        return object.restoreKeys(term.store, TransferClass.CRITICAL, () -> isLive(object))
+        return object.restoreKeys(term.store, Collections.max(sizes), TransferClass.CRITICAL, () -> isLive(object))
                 .thenCompose(wasIntact -> {
                     if (wasIntact) {
                         verificationsByKeys.put(object.keys(), new Verification(sizes, term.loop.getNanoTime()));

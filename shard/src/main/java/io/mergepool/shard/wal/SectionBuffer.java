@@ -1,6 +1,8 @@
 package io.mergepool.shard.wal;
 
 import java.util.Collection;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -30,7 +32,7 @@ final class SectionBuffer {
 
     void addSection(EncodedSection section) {
         if (sectionsBySlot.putIfAbsent(section.slot(), section) == null) {
-            sizeBytes += section.bytes().size();
+            sizeBytes += section.estimateMemoryBytes();
         }
     }
 
@@ -42,9 +44,27 @@ final class SectionBuffer {
         loadedEndSlot = slot + 1;
     }
 
+    /**
+     * Discards the sections below {@code endSlot}, except those that were read from the store for the owner's next fetches.
+     *
+     * @param replaySlot the slot that the owner fetches next, or Long.MAX_VALUE if it lacks none
+     */
+    void discardLiveSections(long replaySlot, long endSlot) {
+        if (replaySlot < loadedStartSlot) {
+            loadedEndSlot = loadedStartSlot;
+        }
+        for (Map<Long, EncodedSection> range : List.of(
+                sectionsBySlot.headMap(loadedStartSlot),
+                sectionsBySlot.subMap(loadedEndSlot, Math.max(loadedEndSlot, endSlot)))) {
+            range.values().forEach(section -> sizeBytes -= section.estimateMemoryBytes());
+            range.clear();
+        }
+        liveStartSlot = Math.max(liveStartSlot, endSlot);
+    }
+
     void discardSections(long endSlot) {
         while (!sectionsBySlot.isEmpty() && sectionsBySlot.firstKey() < endSlot) {
-            sizeBytes -= sectionsBySlot.pollFirstEntry().getValue().bytes().size();
+            sizeBytes -= sectionsBySlot.pollFirstEntry().getValue().estimateMemoryBytes();
         }
         liveStartSlot = Math.max(liveStartSlot, endSlot);
         loadedStartSlot = Math.max(loadedStartSlot, endSlot);

@@ -5,6 +5,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.FetchPosition;
+import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.LogFetch;
 import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.LogSection;
@@ -12,18 +13,23 @@ import io.mergepool.protocol.LogSlot;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.HostContext;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Answers the fetches of owners. A section stays in memory until its owner has it. What a new owner has to replay is
- * read from the store, once for all shards, starting as soon as the old owner falls silent.
+ * Answers the fetches of owners. A section stays in memory until its owner has it, or the leader is short of memory. What an owner
+ * lacks besides is read from the store, once for all shards, starting as soon as the old owner falls silent.
  */
 final class SectionDelivery {
     static final long NOT_ATTACHED = -1;
@@ -34,38 +40,72 @@ final class SectionDelivery {
     private static final long TARGET_SHARD_BYTES = 1L << 20;
 
     private static final int MAX_READ_SLOT_COUNT = 48;
-    private static final long TARGET_READ_BYTES = 24L << 20;
     /** In leader timeouts. */
     private static final double OWNER_TIMEOUT = 2.5;
 
     private final LeaderTerm term;
     private final Map<ShardId, StreamShard> shards;
-    private final long maxBufferedBytes;
     /** For each shard whose owner is behind what is in memory, the slot that it fetches next. */
     private final Map<StreamShard, Long> replaySlots = new LinkedHashMap<>();
 
     private long committedEndSlot;
     private long lastFetchNanos;
-    private int readSlotCount = 2;
+    /** At least {@link #computeBufferedBytes}. */
+    private long maxBufferedBytes;
+
     private boolean isReading;
 
     SectionDelivery(LeaderTerm term, Map<ShardId, StreamShard> shards, long committedEndSlot) {
         this.term = term;
         this.shards = shards;
-        this.maxBufferedBytes = term.host.configuration.backlogBound().maxBytes() / 4;
         this.committedEndSlot = committedEndSlot;
         this.lastFetchNanos = term.loop.getNanoTime();
         shards.values().forEach(shard -> shard.sections.discardSections(shard.endSlot));
     }
 
     void addCommittedSlot(List<EncodedSection> sections) {
+        evictLiveSections();
         committedEndSlot++;
-        for (EncodedSection section : sections) {
-            StreamShard shard = shards.get(section.shard());
-            if (shard != null) {
-                shard.sections.addSection(section);
-            }
+        sections.forEach(this::addSection);
+    }
+
+    private void addSection(EncodedSection section) {
+        StreamShard shard = shards.get(section.shard());
+        if (shard != null) {
+            shard.sections.addSection(section);
+            maxBufferedBytes += section.estimateMemoryBytes();
         }
+    }
+
+    /**
+     * The credit that owners give bounds their own memory, and not the leader's. Sections that were read from the store stay, so
+     * that each replay progresses. Returns false if those alone exceed the limit.
+     */
+    private boolean evictLiveSections() {
+        long limitBytes = term.memory.getSectionLimitBytes();
+        if (maxBufferedBytes > limitBytes) {
+            maxBufferedBytes = computeBufferedBytes();
+        }
+        if (maxBufferedBytes <= limitBytes || SafetyRule.LEADER_EVICTS_SECTIONS_OF_SLOW_OWNERS.isRemoved()) {
+            return true;
+        }
+        Iterator<StreamShard> candidates = shards.values().stream()
+                .sorted(Comparator.comparingLong((StreamShard shard) -> shard.sections.getSizeBytes())
+                        .reversed())
+                .iterator();
+        // A margin spares the next slots this sort.
+        while (candidates.hasNext() && maxBufferedBytes > limitBytes * 7 / 8) {
+            StreamShard shard = candidates.next();
+            maxBufferedBytes -= shard.sections.getSizeBytes();
+            shard.sections.discardLiveSections(replaySlots.getOrDefault(shard, Long.MAX_VALUE), committedEndSlot);
+            maxBufferedBytes += shard.sections.getSizeBytes();
+        }
+        return maxBufferedBytes <= limitBytes;
+    }
+
+    /** Beyond this, the sections of silent owners are neither kept nor read ahead. */
+    private long getTargetBufferedBytes() {
+        return Math.min(term.host.configuration.backlogBound().maxBytes() / 4, term.memory.getSectionLimitBytes());
     }
 
     LogResponse.Builder answerFetch(LogFetch fetch) {
@@ -74,6 +114,7 @@ final class SectionDelivery {
                 .setHistoryId(
                         term.getStream().record().getSegmentsList().getLast().getHistoryId());
         long remainingBytes = TARGET_RESPONSE_BYTES;
+        Map<LogEntry, Integer> editIndexes = new IdentityHashMap<>(0);
         for (FetchPosition position : fetch.getPositionsList()) {
             StreamShard shard = shards.get(position.getShard());
             if (shard == null
@@ -85,7 +126,11 @@ final class SectionDelivery {
                 shard.ownerId = fetch.getOwnerId();
                 shard.ownerAddress = fetch.getOwnerAddress();
                 remainingBytes -= addSections(
-                        response, shard, position.getNextSlot(), Math.min(remainingBytes, TARGET_SHARD_BYTES));
+                        response,
+                        editIndexes,
+                        shard,
+                        position.getNextSlot(),
+                        Math.min(remainingBytes, TARGET_SHARD_BYTES));
             }
         }
         if (!replaySlots.isEmpty()) {
@@ -107,7 +152,12 @@ final class SectionDelivery {
     }
 
     /** Returns the size of the sections that it added. */
-    private long addSections(LogResponse.Builder response, StreamShard shard, long nextSlot, long maxBytes) {
+    private long addSections(
+            LogResponse.Builder response,
+            Map<LogEntry, Integer> editIndexes,
+            StreamShard shard,
+            long nextSlot,
+            long maxBytes) {
         long startSlot = Math.max(nextSlot, shard.neededSlot);
         long endSlot = Math.min(committedEndSlot, shard.findMissingSlot(startSlot));
         if (endSlot < committedEndSlot) {
@@ -125,8 +175,7 @@ final class SectionDelivery {
                 endSlot = section.slot();
                 break;
             }
-            response.addSections(section.bytes());
-            sizeBytes += section.bytes().size();
+            sizeBytes += section.addToResponse(response, editIndexes);
         }
         response.addEndSlots(endSlot);
         return sizeBytes;
@@ -140,9 +189,8 @@ final class SectionDelivery {
 
     void handleTick() {
         replaySlots.keySet().removeIf(shard -> isOwnerSilent(shard) || !shard.equals(shards.get(shard.id)));
-        long excessBytes = computeBufferedBytes() - maxBufferedBytes;
+        long excessBytes = computeBufferedBytes() - getTargetBufferedBytes();
         for (StreamShard shard : shards.values()) {
-            // The sections of an owner that fetches are bounded by the credit that it gives.
             if (excessBytes > 0 && isOwnerSilent(shard)) {
                 excessBytes -= shard.sections.getSizeBytes();
                 shard.sections.discardSections(committedEndSlot);
@@ -157,7 +205,7 @@ final class SectionDelivery {
 
     /** Returns the slot to read next for each shard that needs one. Short of memory, only for owners that wait. */
     private Map<StreamShard, Long> findMissingSlots() {
-        boolean mayReadAhead = computeBufferedBytes() < maxBufferedBytes * 3 / 4;
+        boolean mayReadAhead = computeBufferedBytes() < getTargetBufferedBytes() * 3 / 4;
         // If no owner fetches, this node is more likely the slow one.
         boolean hasOtherOwner = !term.hasElapsed(lastFetchNanos, 1);
         Map<StreamShard, Long> missingSlots = new LinkedHashMap<>();
@@ -182,25 +230,23 @@ final class SectionDelivery {
 
     private void readMissingSlots() {
         Map<StreamShard, Long> missingSlots = isReading ? Map.of() : findMissingSlots();
-        if (missingSlots.isEmpty()) {
+        if (missingSlots.isEmpty() || !evictLiveSections()) {
             return;
         }
         isReading = true;
         long firstSlot = Collections.min(missingSlots.values());
-        List<CompletableFuture<LogSlot>> reads = LongStream.range(
-                        firstSlot, Math.min(committedEndSlot, firstSlot + readSlotCount))
-                .mapToObj(term.slots::readSlot)
-                .toList();
+        long neededEndSlot = missingSlots.keySet().stream()
+                .mapToLong(shard -> shard.endSlot)
+                .max()
+                .orElseThrow();
+        List<CompletableFuture<LogSlot>> reads =
+                term.slots.readBatch(LongStream.range(firstSlot, Math.min(committedEndSlot, neededEndSlot))
+                        .limit(MAX_READ_SLOT_COUNT));
         term.handleResult(HostContext.combineFutures(reads).exceptionally(_ -> null), _ -> {
-            long sizeBytes = 1;
             int index = 0;
             for (; index < reads.size() && !reads.get(index).isCompletedExceptionally(); index++) {
-                LogSlot content = reads.get(index).join();
-                addLoadedSlot(firstSlot + index, content, missingSlots);
-                sizeBytes += content.getSerializedSize();
+                addLoadedSlot(firstSlot + index, reads.get(index).join(), missingSlots);
             }
-            readSlotCount = Math.clamp(
-                    TARGET_READ_BYTES * reads.size() / sizeBytes, 1, Math.min(MAX_READ_SLOT_COUNT, 4 * readSlotCount));
             long endSlot = firstSlot + index;
             // A slow owner may report a flush, and the slot be trimmed, while it is being read ahead.
             if (index == reads.size()
@@ -235,16 +281,15 @@ final class SectionDelivery {
 
     private void addLoadedSlot(long slot, LogSlot content, Map<StreamShard, Long> missingSlots) {
         Map<ShardId, LogSection> sections = Maps.uniqueIndex(content.getSectionsList(), LogSection::getShard);
+        List<LogSection> missingSections = new ArrayList<>();
         for (Map.Entry<StreamShard, Long> missing : missingSlots.entrySet()) {
-            if (missing.getValue() == slot) {
-                StreamShard shard = missing.getKey();
-                LogSection section = sections.get(shard.id);
-                if (section != null) {
-                    shard.sections.addSection(new EncodedSection(shard.id, slot, section.toByteString(), false));
-                }
+            StreamShard shard = missing.getKey();
+            if (missing.getValue() == slot && shard.equals(shards.get(shard.id))) {
+                Optional.ofNullable(sections.get(shard.id)).ifPresent(missingSections::add);
                 shard.sections.markLoaded(slot);
                 missing.setValue(slot + 1);
             }
         }
+        EncodedSection.encodeSections(missingSections).forEach(this::addSection);
     }
 }

@@ -21,12 +21,14 @@ public final class SlotCodec {
         SerializedSections.Builder otherSections = SerializedSections.newBuilder();
         SectionRange.Builder range = null;
         for (EncodedSection section : sections) {
-            if (!section.isTableEdit()) {
+            EncodedSection.SharedEntry tableEdit = section.tableEdit();
+            if (tableEdit == null) {
                 otherSections.addSections(section.bytes());
                 continue;
             }
             LogSection edit = EncodedSection.parseSection(section.bytes()).toBuilder()
                     .clearVolume()
+                    .addEntries(tableEdit.entry())
                     .build();
             if (range == null || !edit.equals(createSection(range.getFirstSection(), range.getShardCount()))) {
                 range = stored.addSectionRangesBuilder().setFirstSection(edit);

@@ -203,14 +203,22 @@ final class SlotPipeline {
         }
     }
 
+    private EncodedSection.Builder getOpenSection(ShardId shard) {
+        return openSlot.openSections.computeIfAbsent(
+                shard, _ -> requireNonNullElseGet(idleBuilders.remove(shard), EncodedSection.Builder::new));
+    }
+
+    /** Like {@link #addEntry} for each of {@code editedShards}. Only those with another entry in this slot get a copy of {@code edit}. */
+    void addTableEdit(List<ShardId> editedShards, LogEntry edit) {
+        EncodedSection.SharedEntry sharedEntry = new EncodedSection.SharedEntry(edit, editedShards.size());
+        editedShards.forEach(shard -> getOpenSection(shard).addTableEdit(sharedEntry));
+        addBytes(edit.getSerializedSize() + ENTRY_OVERHEAD_BYTES * editedShards.size(), mayUseReserve(edit));
+    }
+
     /** Call {@link #runAfterCommit} after the last entry of a request. */
     void addEntry(ShardId shard, LogEntry entry) {
-        openSlot.openSections
-                .computeIfAbsent(
-                        shard, _ -> requireNonNullElseGet(idleBuilders.remove(shard), EncodedSection.Builder::new))
-                .addEntry(entry);
-        long sizeBytes = entry.getRows().size() + entry.getSchema().getSerializedSize() + ENTRY_OVERHEAD_BYTES;
-        addBytes(sizeBytes, mayUseReserve(entry));
+        getOpenSection(shard).addEntry(entry);
+        addBytes(entry.getRows().size() + ENTRY_OVERHEAD_BYTES, mayUseReserve(entry));
         openSlot.rowCount += entry.getRowCount();
         // A takeover sends the entries of many shards at once. The entries of a record stay in one slot.
         if (entry.getAttachment() != 0
@@ -420,6 +428,7 @@ final class SlotPipeline {
         byte[] body = SlotCodec.encodeSlot(
                 keys.getFirst(), slot.content.toBuilder().setCommittedEndSlot(committedEndSlot), slot.sections);
         slot.encodedBytes = body.length;
+        term.slots.recordSize(slot.number, body.length);
         sentSlots.add(slot);
         double load = SlotBudget.computeLoad(body.length, slot.rowCount, slot.commitHandlers.size());
         TransferClass smallUploadClass = slot.mayUseReserve ? TransferClass.CONTROL : TransferClass.CRITICAL;

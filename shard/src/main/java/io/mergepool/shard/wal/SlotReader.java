@@ -4,13 +4,21 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.EventLoop;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
+import io.mergepool.memory.MemoryManager;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.LogSlot;
 import io.mergepool.shard.HostContext;
+import io.mergepool.store.RetryingStore;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,9 +36,40 @@ final class SlotReader {
 
     private final LeaderTerm term;
     private final Map<Long, Failure> failuresBySlot = new HashMap<>();
+    /** From the recovery's listing, and of the slots that this term has sent. */
+    private final NavigableMap<Long, Long> sizesBySlot = new TreeMap<>();
 
     SlotReader(LeaderTerm term) {
         this.term = term;
+    }
+
+    void recordSize(long slot, long sizeBytes) {
+        sizesBySlot.merge(slot, sizeBytes, Math::max);
+        sizesBySlot.headMap(term.getStream().record().getStartSlot()).clear();
+    }
+
+    /** A slot that no listing has shown may have any size, and is read alone. */
+    long estimateSizeBytes(long slot) {
+        return sizesBySlot.getOrDefault(slot, term.memory.getReadBatchBytes());
+    }
+
+    /** Reads as many of the first {@code slots} as fit in the leader's read batch, and at least one. See {@link #readSlot}. */
+    List<CompletableFuture<LogSlot>> readBatch(LongStream slots) {
+        List<CompletableFuture<LogSlot>> reads = new ArrayList<>();
+        MemoryReservation memory =
+                term.host.environment.memory().createReservation(MemoryManager.NO_TENANT, MemoryUse.LOG);
+        for (long slot : slots.toArray()) {
+            long sizeBytes = estimateSizeBytes(slot);
+            if (!reads.isEmpty()
+                    && memory.getUsedBytes() + sizeBytes > term.memory.getReadBatchBytes()
+                    && SafetyRule.LOG_READS_ARE_LIMITED_BY_BYTES.isEnforced()) {
+                break;
+            }
+            memory.forceReserveBytes(sizeBytes);
+            reads.add(readSlot(slot));
+        }
+        var _ = HostContext.combineFutures(reads).whenComplete((_, _) -> memory.close());
+        return reads;
     }
 
     /** Returns false shortly after a read of {@code slot} has failed with UNAVAILABLE. */
@@ -49,11 +88,13 @@ final class SlotReader {
         Duration retryTimeout = failure == null ? RETRY_TIMEOUT : Duration.ZERO;
         List<String> keys = term.getStream().getObjectKeys(slot);
         CompletableFuture<LogSlot> result = new CompletableFuture<>();
-        CompletableFuture<LogSlot> slotRead = readObject(keys.getFirst(), slot, retryTimeout);
+        CompletableFuture<LogSlot> slotRead = readObject(keys.getFirst(), slot, retryTimeout, result);
         CompletableFuture<Void> isCopyNeeded = new CompletableFuture<>();
         CompletableFuture<LogSlot> copyRead =
-                isCopyNeeded.thenCompose(_ -> readObject(keys.getLast(), slot, retryTimeout));
-        EventLoop.Timer hedge = term.loop.schedule(COPY_READ_DELAY, () -> isCopyNeeded.complete(null));
+                isCopyNeeded.thenCompose(_ -> readObject(keys.getLast(), slot, retryTimeout, result));
+        EventLoop.Timer hedge = term.loop.schedule(
+                COPY_READ_DELAY.plus(RetryingStore.computeTransferTimeout(estimateSizeBytes(slot))),
+                () -> isCopyNeeded.complete(null));
         var _ = copyRead.thenAccept(content -> {
             if (result.complete(content)) {
                 // A crash between the two PUTs leaves only a copy too.
@@ -68,7 +109,7 @@ final class SlotReader {
             }
             isCopyNeeded.complete(null);
             var _ = copyRead.whenComplete((_, copyError) -> {
-                if (copyError != null) {
+                if (copyError != null && !result.isDone()) {
                     MergepoolException slotError = createSlotError(error, keys.getLast(), copyError);
                     recordFailure(slot, startNanos, slotError);
                     result.completeExceptionally(slotError);
@@ -101,19 +142,23 @@ final class SlotReader {
         }
     }
 
-    private CompletableFuture<LogSlot> readObject(String key, long slot, Duration retryTimeout) {
-        return term.store.get(key, retryTimeout).thenApply(object -> {
-            LogSlot content = object.map(stored -> SlotCodec.decodeSlot(key, stored.body()))
-                    .orElseThrow(
-                            () -> new MergepoolException(ErrorCode.CORRUPT_DATA, "Log slot " + key + " is missing"));
-            if (content.equals(LogSlot.getDefaultInstance())
-                    || content.getSectionsList().stream()
-                            .anyMatch(section ->
-                                    section.getSlot() != slot && SafetyRule.SLOT_HOLDS_ITS_OWN_SECTIONS.isEnforced())) {
-                throw new MergepoolException(
-                        ErrorCode.CORRUPT_DATA, "Log slot " + key + " holds a fence or another slot");
-            }
-            return content;
-        });
+    /** @param result no attempt starts once it is done */
+    private CompletableFuture<LogSlot> readObject(
+            String key, long slot, Duration retryTimeout, CompletableFuture<LogSlot> result) {
+        return term.store
+                .get(key, estimateSizeBytes(slot), retryTimeout, () -> !result.isDone())
+                .thenApply(object -> {
+                    LogSlot content = object.map(stored -> SlotCodec.decodeSlot(key, stored.body()))
+                            .orElseThrow(() ->
+                                    new MergepoolException(ErrorCode.CORRUPT_DATA, "Log slot " + key + " is missing"));
+                    if (content.equals(LogSlot.getDefaultInstance())
+                            || content.getSectionsList().stream()
+                                    .anyMatch(section -> section.getSlot() != slot
+                                            && SafetyRule.SLOT_HOLDS_ITS_OWN_SECTIONS.isEnforced())) {
+                        throw new MergepoolException(
+                                ErrorCode.CORRUPT_DATA, "Log slot " + key + " holds a fence or another slot");
+                    }
+                    return content;
+                });
     }
 }

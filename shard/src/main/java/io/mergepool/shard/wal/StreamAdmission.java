@@ -91,10 +91,6 @@ final class StreamAdmission {
     }
 
     private void addOwnerEntries(OwnerAppend append, CompletableFuture<LogResponse> result) {
-        if (pipeline.isFull()) {
-            refuseAppend(append, "too many bytes are waiting for the store", result);
-            return;
-        }
         StreamShard shard = shards.get(append.getShard());
         if (shard != null && shard.isOwnerBeyond(pipeline.getOpenSlot())) {
             MergepoolException error = term.createRollbackError(pipeline.getOpenSlot(), shard);

@@ -1,7 +1,6 @@
 package io.mergepool.shard.wal;
 
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Doubles;
 import io.mergepool.common.ErrorCode;
@@ -239,8 +238,8 @@ final class StreamFollower {
         leaderStoredBytes = response.getStoredBytes();
         storeRefusal = response.getStoreRefusal();
 
-        ListMultimap<ShardId, LogSection> sections = Multimaps.index(
-                Lists.transform(response.getSectionsList(), EncodedSection::parseSection), LogSection::getShard);
+        ListMultimap<ShardId, LogSection> sections =
+                Multimaps.index(EncodedSection.parseSections(response), LogSection::getShard);
         for (int index = 0; index < shardFetches.size(); index++) {
             ShardFetch fetch = shardFetches.get(index);
             ShardLog shard = fetch.shard();

@@ -57,7 +57,7 @@ final class StreamLeader {
     private final LeaderLease lease;
     private final MemoryReservation memory;
     private final Set<CompletableFuture<LogResponse>> unansweredCalls = new LinkedHashSet<>();
-    /** Callers bound their number: each holds its own copy of a request that waits. */
+    /** {@link InboundRecords} bounds the commit records among them. */
     private final List<Call> waitingCalls = new ArrayList<>();
 
     private @Nullable Parts parts;
@@ -154,7 +154,7 @@ final class StreamLeader {
                 shards,
                 pipeline,
                 index,
-                new CatalogAdmission(term, catalog, pipeline, new TableEditLogger(shards, pipeline)),
+                new CatalogAdmission(term, catalog, pipeline, new TableEditLogger(term, shards, pipeline)),
                 new OwnerDemands(term, localDemandListener));
         StreamAdmission admission = new StreamAdmission(term, shards, pipeline, commits);
         parts = new Parts(
@@ -187,14 +187,15 @@ final class StreamLeader {
             return;
         }
         lease.handleTick();
+        term.memory.updateWindows();
         if (parts != null && !isResigning) {
             parts.commits().handleTick();
             parts.pipeline().logCredits();
             parts.delivery().handleTick();
             parts.trimmer().handleTick();
             parts.indexCheckpointer().handleTick();
-            // A slot in flight is in memory as requests, as sections and as the object's body.
-            memory.setBytes(3 * parts.pipeline().getUncommittedBytes()
+            // InboundRecords reserves the requests and the body of a slot in flight, and this its sections.
+            memory.setBytes(parts.pipeline().getUncommittedBytes()
                     + parts.commits().getMemoryBytes()
                     + parts.delivery().computeBufferedBytes()
                     + parts.indexCheckpointer().getIndex().estimateMemoryBytes());
@@ -222,7 +223,8 @@ final class StreamLeader {
         if (request.getFetch().getIsForRead()) {
             lease.recordUse();
         }
-        if (request.getOperationCase() == LogRequest.OperationCase.OPERATION_NOT_SET) {
+        if (request.getOperationCase() == LogRequest.OperationCase.OPERATION_NOT_SET
+                || request.hasCancelledReservationId()) {
             call.result().complete(LogResponse.getDefaultInstance());
         } else if (recoveryError != null) {
             call.result().completeExceptionally(recoveryError);
@@ -238,6 +240,8 @@ final class StreamLeader {
             waitingCalls.add(call);
         } else if (request.hasCommit()) {
             serving.commits().handleCommit(request, call.result());
+        } else if (request.hasReservationRequest()) {
+            term.memory.records.reserveBytes(request.getReservationRequest(), call.result());
         } else if (request.hasCommitWithdrawal()) {
             serving.commits().withdrawCommits(request.getCommitWithdrawal());
             call.result().complete(LogResponse.getDefaultInstance());

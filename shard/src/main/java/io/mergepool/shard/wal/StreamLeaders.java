@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -30,10 +31,12 @@ final class StreamLeaders {
     private final Supplier<List<NodeMember>> members;
     private final EventLoop loop;
     private final RandomGenerator random;
+    private final LeaderMemory memory;
     /** Receives the index of a stream whose leader has a demand for a shard of this node. */
     private final IntConsumer localDemandListener;
 
     private final Map<Integer, StreamLeader> leadersByStream = new ConcurrentSkipListMap<>();
+    private final Map<String, OutboundRecords> windowsByLeaderId = new ConcurrentHashMap<>();
     private boolean isStopping;
     private boolean isIsolated;
 
@@ -50,6 +53,8 @@ final class StreamLeaders {
         this.members = members;
         this.loop = host.environment.leaderLoop();
         this.random = new SplittableRandom(host.environment.random().nextLong());
+        this.memory = new LeaderMemory(
+                host, leadersByStream::size, () -> members.get().size(), random);
         host.metrics.registerGauge("wal.led.streams", leadersByStream::size);
         var _ = host.termination.thenRunAsync(
                 () -> {
@@ -64,16 +69,36 @@ final class StreamLeaders {
         return request.hasCommit() || request.hasOwnerAppend();
     }
 
+    /** Returns this node's window at the leader {@code nodeId}, which may be this node. */
+    OutboundRecords getWindow(String nodeId) {
+        return windowsByLeaderId.computeIfAbsent(
+                nodeId, _ -> new OutboundRecords(memory.records.computeMinWindowBytes()));
+    }
+
     CompletableFuture<LogResponse> handleRequest(LogRequest request) {
         // An owner's appends must stay in order, and the response to a periodic fetch takes long to encode.
-        boolean isShort = request.hasCommit() || request.getFetch().getIsForRead();
+        boolean isShort = request.hasCommit()
+                || request.hasReservationRequest()
+                || request.getFetch().getIsForRead();
         CompletableFuture<LogResponse> response =
                 callOnLoop(isShort ? loop::executeUnordered : loop, result -> admitRequest(request, result));
-        return response.thenApply(
-                value -> value.toBuilder().setClock(senderFence.readClocks()).build());
+        return response.thenApply(value -> value.toBuilder()
+                .setClock(senderFence.readClocks())
+                .setWindowBytes(memory.records.getWindowBytes())
+                .build());
     }
 
     private void admitRequest(LogRequest request, CompletableFuture<LogResponse> result) {
+        if (request.hasCommit() && !memory.records.tryHoldRecord(request, result)) {
+            // A fenced sender gets no response, whatever the state of the memory.
+            HostContext.forwardOutcome(
+                    senderFence.admitSender(request.getSenderLease()).thenApply(_ -> InboundRecords.createRefusal()),
+                    result);
+            return;
+        }
+        if (request.hasCancelledReservationId()) {
+            memory.records.cancelReservation(request.getCancelledReservationId());
+        }
         CompletableFuture<Void> admission = isAppend(request) && leadersByStream.containsKey(request.getStreamIndex())
                 ? senderFence.admitSender(request.getSenderLease())
                 : CompletableFuture.completedFuture(null);
@@ -104,10 +129,13 @@ final class StreamLeaders {
                 return;
             }
             Optional.ofNullable(leadersByStream.get(streamIndex)).ifPresent(StreamLeader::endTerm);
-            LeaderTerm term = new LeaderTerm(host, senderFence, streamIndex, observed, random);
+            LeaderTerm term = new LeaderTerm(host, senderFence, memory, streamIndex, observed, random);
             StreamLeader leader = new StreamLeader(term, () -> localDemandListener.accept(streamIndex));
             leadersByStream.put(streamIndex, leader);
-            var _ = term.termination.thenRun(() -> leadersByStream.remove(streamIndex, leader));
+            var _ = term.termination.thenRun(() -> {
+                leadersByStream.remove(streamIndex, leader);
+                memory.updateWindows();
+            });
             HostContext.forwardOutcome(leader.claimStream(members.get()), result);
         });
     }

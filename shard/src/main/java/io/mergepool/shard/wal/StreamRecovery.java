@@ -19,16 +19,15 @@ import io.mergepool.store.ObjectStore.StoredObject;
 import io.mergepool.store.StoredMessages;
 import io.mergepool.store.TransferClass;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -52,13 +51,12 @@ final class StreamRecovery {
     static final byte[] FENCE = StoredMessages.encodeVersion4Message(LogSlot.getDefaultInstance());
 
     private static final int MAX_READ_SLOT_COUNT = 16;
-    private static final long TARGET_READ_BYTES = 16L << 20;
 
     private final LeaderTerm term;
     private final StoredStream stream;
     private final LeaderCatalog catalog;
     /** The slots of the log that have at least one object. */
-    private final NavigableMap<Long, Long> sizesBySlot = new TreeMap<>();
+    private final NavigableSet<Long> listedSlots = new TreeSet<>();
 
     /** The keys of those slots' objects, without fences. */
     private final Set<String> listedKeys = new HashSet<>();
@@ -114,7 +112,9 @@ final class StreamRecovery {
                             || object.key().contains("/slots/"))
                     .forEach(object -> {
                         listedKeys.add(object.key());
-                        sizesBySlot.merge(BucketLayout.parseSlot(object.key()), object.sizeBytes(), Math::max);
+                        long slot = BucketLayout.parseSlot(object.key());
+                        listedSlots.add(slot);
+                        term.slots.recordSize(slot, object.sizeBytes());
                     });
             long firstSlot = Longs.max(
                     record.getStartSlot(),
@@ -134,14 +134,14 @@ final class StreamRecovery {
      * A committed slot looks the same only after the loss of both its objects.
      */
     private CompletableFuture<Void> discardDamagedSingleObjects(long firstSlot) {
-        return HostContext.combineFutures(sizesBySlot.tailMap(firstSlot, true).descendingKeySet().stream()
+        return HostContext.combineFutures(listedSlots.tailSet(firstSlot, true).descendingSet().stream()
                 .limit(term.configuration.maxInFlightSlotCount() + 1L)
                 .filter(slot -> !isListedTwice(slot))
                 .toList()
                 .stream()
                 .map(slot -> term.slots.readSlot(slot).handle((_, error) -> {
                     if (error != null && MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA)) {
-                        sizesBySlot.remove(slot);
+                        listedSlots.remove(slot);
                     }
                     return null;
                 }))
@@ -154,17 +154,17 @@ final class StreamRecovery {
 
     private long findEmptySlot(long startSlot) {
         return LongStream.iterate(startSlot, previous -> previous + 1)
-                .filter(slot -> !sizesBySlot.containsKey(slot))
+                .filter(slot -> !listedSlots.contains(slot))
                 .findFirst()
                 .orElseThrow();
     }
 
     /** A gap ends the log only if the slots beyond it were sent before it was committed. Otherwise its objects are lost. */
     private CompletableFuture<Long> skipCommittedSlots(long emptySlot) {
-        if (sizesBySlot.higherKey(emptySlot) == null) {
+        if (listedSlots.higher(emptySlot) == null) {
             return CompletableFuture.completedFuture(emptySlot);
         }
-        long lastSlot = sizesBySlot.lastKey();
+        long lastSlot = listedSlots.last();
         // A slot of format version 2 has no committed_end_slot.
         long firstInFlightSlot = lastSlot + 1 - term.configuration.maxInFlightSlotCount();
         return term.slots
@@ -209,15 +209,9 @@ final class StreamRecovery {
         if (endSlot == 0) {
             return CompletableFuture.completedFuture(null);
         }
-        List<CompletableFuture<LogSlot>> reads = new ArrayList<>();
-        for (long slot = endSlot - 1, sizeBytes = 0;
-                slot >= stream.record().getStartSlot()
-                        && reads.size() < MAX_READ_SLOT_COUNT
-                        && sizeBytes < TARGET_READ_BYTES;
-                slot--) {
-            reads.add(term.slots.readSlot(slot));
-            sizeBytes += sizesBySlot.getOrDefault(slot, 0L);
-        }
+        List<CompletableFuture<LogSlot>> reads = term.slots.readBatch(
+                LongStream.iterate(endSlot - 1, slot -> slot >= stream.record().getStartSlot(), slot -> slot - 1)
+                        .limit(MAX_READ_SLOT_COUNT));
         if (reads.isEmpty()) {
             throw new MergepoolException(
                     ErrorCode.CORRUPT_DATA,
@@ -262,7 +256,7 @@ final class StreamRecovery {
         return HostContext.combineFutures(LongStream.range(firstSlot, endSlot)
                 .filter(slot -> !isListedTwice(slot))
                 .mapToObj(slot -> CopiedObject.createSlot(stream, slot)
-                        .restoreKeys(term.store, TransferClass.CONTROL, () -> true))
+                        .restoreKeys(term.store, term.slots.estimateSizeBytes(slot), TransferClass.CONTROL, () -> true))
                 .toList());
     }
 

@@ -1,9 +1,14 @@
 package io.mergepool.shard.wal;
 
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.PartitionRange;
-import io.mergepool.protocol.SchemaMessage;
 import io.mergepool.protocol.ShardId;
+import io.mergepool.protocol.TenantTable;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -11,53 +16,110 @@ import java.util.stream.Stream;
 
 /**
  * Adds a change of a whole table to the open slot, as one entry for each of its shards. An entry needs neither credit nor an
- * owner: the log keeps it until an owner of the shard has applied and flushed it. Call {@link SlotPipeline#runAfterCommit}
- * afterwards, in the same task. Leader loop only.
+ * owner: the log keeps it until an owner of the shard has applied and flushed it. In place of credit, a table's edits are paced
+ * while its owners are behind. Leader loop only.
  */
 final class TableEditLogger {
+    record TableEdit(long tableId, int shardCount, LogEntry entry) {
+        /** A shard that already has as many columns as the stored schema of {@code table} ignores it. */
+        static TableEdit createSchemaExtension(TenantTable table) {
+            return new TableEdit(
+                    table.getTableId(),
+                    table.getShardCount(),
+                    LogEntry.newBuilder()
+                            .setKind(LogEntry.Kind.EXTEND_SCHEMA)
+                            .setSchema(table.getSchema())
+                            .build());
+        }
+
+        /** @param range the default instance for all rows */
+        static TableEdit createPartitionDrop(TenantTable table, PartitionRange range) {
+            return new TableEdit(
+                    table.getTableId(),
+                    table.getShardCount(),
+                    LogEntry.newBuilder()
+                            .setKind(LogEntry.Kind.DROP_PARTITIONS)
+                            .setPartitions(range)
+                            .build());
+        }
+
+        /** A shard with another entry in the slot gets its own copy of the edit. */
+        boolean needsOwnSlot() {
+            return (long) shardCount * entry.getSerializedSize() > MAX_COPIED_BYTES;
+        }
+    }
+
+    /** The edits of one table that are not committed, or that an owner which fetches has not flushed. */
+    private static final class UnflushedEdits {
+        final int shardCount;
+        final Deque<Long> slots = new ArrayDeque<>();
+        long lastEditNanos;
+
+        UnflushedEdits(int shardCount) {
+            this.shardCount = shardCount;
+        }
+    }
+
+    private static final long MAX_COPIED_BYTES = 1L << 20;
+    private static final int MAX_UNFLUSHED_ENTRY_COUNT = 1024;
+
+    // In leader timeouts. A flush may be impossible, as on a full store, and the next edit be what frees space.
+    private static final double MAX_DELAY = 10;
+    private static final double OWNER_TIMEOUT = 10;
+
+    private final LeaderTerm term;
     private final Map<ShardId, StreamShard> shards;
     private final SlotPipeline pipeline;
+    private final Map<Long, UnflushedEdits> editsByTableId = new HashMap<>();
 
-    TableEditLogger(Map<ShardId, StreamShard> shards, SlotPipeline pipeline) {
+    TableEditLogger(LeaderTerm term, Map<ShardId, StreamShard> shards, SlotPipeline pipeline) {
+        this.term = term;
         this.shards = shards;
         this.pipeline = pipeline;
     }
 
     /** Returns a shard for which {@link StreamShard#isOwnerBeyond} the open slot holds. The edit must then be refused. */
     Optional<StreamShard> findShardBeyondLog(long tableId, int shardCount) {
-        return listShardIds(tableId, shardCount)
-                .flatMap(id -> Stream.ofNullable(shards.get(id)))
+        return listKnownShards(tableId, shardCount)
                 .filter(shard -> shard.isOwnerBeyond(pipeline.getOpenSlot()))
                 .findFirst();
     }
 
-    /** @param schema the stored schema with all its columns. A shard that already has as many columns ignores it. */
-    void logSchemaExtension(long tableId, int shardCount, SchemaMessage schema) {
-        addEntries(
-                tableId,
-                shardCount,
-                LogEntry.newBuilder()
-                        .setKind(LogEntry.Kind.EXTEND_SCHEMA)
-                        .setSchema(schema)
-                        .build());
+    boolean isDelayed(TableEdit edit) {
+        UnflushedEdits edits = editsByTableId.get(edit.tableId());
+        return edits != null
+                && edits.slots.size() * edits.shardCount >= MAX_UNFLUSHED_ENTRY_COUNT
+                && !term.hasElapsed(edits.lastEditNanos, MAX_DELAY)
+                && SafetyRule.TABLE_EDIT_WAITS_FOR_EARLIER_ONES.isEnforced();
     }
 
-    /** @param range the default instance for all rows */
-    void logPartitionDrop(long tableId, int shardCount, PartitionRange range) {
-        addEntries(
-                tableId,
-                shardCount,
-                LogEntry.newBuilder()
-                        .setKind(LogEntry.Kind.DROP_PARTITIONS)
-                        .setPartitions(range)
-                        .build());
+    /** Call {@link SlotPipeline#runAfterCommit} afterwards, in the same task. */
+    void logEdit(TableEdit edit) {
+        List<ShardId> ids = listShardIds(edit.tableId(), edit.shardCount()).toList();
+        ids.forEach(id -> StreamShard.recordEntry(shards, id, edit.entry(), pipeline.getOpenSlot()));
+        pipeline.addTableEdit(ids, edit.entry());
+        UnflushedEdits edits =
+                editsByTableId.computeIfAbsent(edit.tableId(), _ -> new UnflushedEdits(edit.shardCount()));
+        edits.slots.add(pipeline.getOpenSlot());
+        edits.lastEditNanos = term.loop.getNanoTime();
     }
 
-    private void addEntries(long tableId, int shardCount, LogEntry entry) {
-        listShardIds(tableId, shardCount).forEach(id -> {
-            StreamShard.recordEntry(shards, id, entry, pipeline.getOpenSlot());
-            pipeline.addEntry(id, entry);
+    void removeFlushedEdits() {
+        editsByTableId.entrySet().removeIf(table -> {
+            UnflushedEdits edits = table.getValue();
+            long flushedEndSlot = listKnownShards(table.getKey(), edits.shardCount)
+                    .filter(shard -> shard.needsSlots()
+                            && shard.attachment != 0
+                            && !term.hasElapsed(shard.lastFetchNanos, OWNER_TIMEOUT))
+                    .mapToLong(shard -> shard.neededSlot)
+                    .reduce(pipeline.getCommittedEndSlot(), Math::min);
+            edits.slots.removeIf(slot -> slot < flushedEndSlot);
+            return edits.slots.isEmpty();
         });
+    }
+
+    private Stream<StreamShard> listKnownShards(long tableId, int shardCount) {
+        return listShardIds(tableId, shardCount).flatMap(id -> Stream.ofNullable(shards.get(id)));
     }
 
     private static Stream<ShardId> listShardIds(long tableId, int shardCount) {

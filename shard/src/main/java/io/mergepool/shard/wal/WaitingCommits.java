@@ -16,10 +16,13 @@ final class WaitingCommits {
     private final Map<Long, PendingCommit> commitsByDemandId = new LinkedHashMap<>();
     private final Map<String, Long> bytesByTenant = new HashMap<>();
     private final long maxBytes;
+    private final long maxRecordBytes;
     private long totalBytes;
 
-    WaitingCommits(long maxBytes) {
+    /** @param maxRecordBytes the most that one record counts, because {@link InboundRecords} limits larger ones separately */
+    WaitingCommits(long maxBytes, long maxRecordBytes) {
         this.maxBytes = maxBytes;
+        this.maxRecordBytes = maxRecordBytes;
     }
 
     /** Returns false if the tenant already holds as much as is left of {@code maxBytes}. */
@@ -51,10 +54,12 @@ final class WaitingCommits {
         bytesByTenant.remove(commit.record.getTenantName(), 0L);
     }
 
-    private static long computeSizeBytes(PendingCommit commit) {
-        return commit.request.getSerializedSize()
-                + BATCH_OVERHEAD_BYTES * commit.batches.size()
-                + (commit.statementKeys == null ? 0 : commit.statementKeys.computeSizeBytes());
+    private long computeSizeBytes(PendingCommit commit) {
+        return Math.min(
+                maxRecordBytes,
+                commit.request.getSerializedSize()
+                        + BATCH_OVERHEAD_BYTES * commit.batches.size()
+                        + (commit.statementKeys == null ? 0 : commit.statementKeys.computeSizeBytes()));
     }
 
     @Nullable

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class WaitingCommitsTest {
-    private final WaitingCommits commits = new WaitingCommits(8 << 20);
+    private final WaitingCommits commits = new WaitingCommits(8 << 20, Long.MAX_VALUE);
     private long lastDemandId;
 
     private PendingCommit createCommit(String tenantName, int sizeBytes) {
