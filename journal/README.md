@@ -135,3 +135,4 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [UPDATE and DELETE that read other rows](keyed-mutations.md)
 - [Statements beside feeds](statements-beside-feeds.md)
 - [The removal of a lease's wait was not detected](lease-confirmation-removal.md)
+- [An executor's memory, and the blame for its exit](executor-memory.md)

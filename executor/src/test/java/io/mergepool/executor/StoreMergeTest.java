@@ -6,17 +6,27 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.VirtualEventLoop;
+import io.mergepool.format.Column;
+import io.mergepool.format.ColumnType;
+import io.mergepool.format.EncodedFile;
+import io.mergepool.format.TableSchema;
+import io.mergepool.format.batch.RowBatchBuilder;
+import io.mergepool.format.parquet.BaseFiles;
+import io.mergepool.merge.MergeBudget;
 import io.mergepool.protocol.AttemptGrant;
 import io.mergepool.protocol.AttemptToken;
 import io.mergepool.protocol.Checkpoint;
 import io.mergepool.protocol.FileMetadata;
+import io.mergepool.protocol.MergeSpecification;
 import io.mergepool.store.InMemoryObjectStore;
 import io.mergepool.store.ObjectStore;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -132,6 +142,33 @@ class StoreMergeTest {
         store.put(name, ByteBuffer.wrap(data)).join();
 
         assertFailure(createMerge(Checkpoint.getDefaultInstance(), "output/"), ErrorCode.CORRUPT_DATA);
+    }
+
+    @Test
+    void overlappedMergeRefusesLargeRowOfFileWithoutDecodedSize() {
+        List<Column> columns = IntStream.range(0, 41)
+                .mapToObj(index ->
+                        new Column("c" + index, index == 0 ? ColumnType.BIGINT : ColumnType.VARCHAR, index > 0))
+                .toList();
+        TableSchema schema = new TableSchema(columns, List.of(0), OptionalInt.empty());
+        Object[] values = new Object[columns.size()];
+        Arrays.fill(values, "x".repeat(1_000_000));
+        values[0] = 1L;
+        RowBatchBuilder rows = new RowBatchBuilder(schema.getColumnTypes());
+        rows.appendUpsert(values);
+        EncodedFile file = BaseFiles.write("large", schema, rows.build(), new long[] {1});
+        store.put("large", file.getBody()).join();
+        MergeSpecification.Builder specification = MergeSpecification.newBuilder()
+                .setSchema(schema.toMessage())
+                .addInputs(file.metadata().toBuilder().clearLogicalBytes());
+
+        assertThat(file.metadata().getLogicalBytes()).isBetween(40_000_000L, 41_000_000L);
+        assertThat(SampleMerges.runMerge(store, specification.build(), "slot/", spillDirectory)
+                        .getIsComplete())
+                .isTrue();
+        assertThatThrownBy(() -> SampleMerges.runMerge(
+                        store, specification.setIsOverlapped(true).build(), "overlapped/", spillDirectory))
+                .hasCauseInstanceOf(MergeBudget.ExceededException.class);
     }
 
     @Test

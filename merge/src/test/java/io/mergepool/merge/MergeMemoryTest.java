@@ -45,7 +45,7 @@ final class MergeMemoryTest {
         /** Each row has a large value in another column, so that every cursor and every dictionary gets one. */
         ROTATING_VALUES(301, 2, 150),
         /** Deltas with the same keys, whose temporary runs all add a row to one window. */
-        LARGE_DELTA_ROWS(25, 16, 2);
+        LARGE_DELTA_ROWS(25, 32, 2);
 
         final int columnCount;
         final int fileCount;
