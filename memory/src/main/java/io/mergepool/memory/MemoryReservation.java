@@ -34,6 +34,7 @@ public final class MemoryReservation implements AutoCloseable {
     // These are set only in the root.
     private long grantedBytes;
     private @Nullable Consumer<MergepoolException> cancellationHandler;
+    private volatile long minCancellableBytes = 1;
     private volatile @Nullable MergepoolException cancellationError;
 
     MemoryReservation(
@@ -121,6 +122,16 @@ public final class MemoryReservation implements AutoCloseable {
         pool.requestArbitrationIfDue();
     }
 
+    /** Like {@link #setBytes}, but an increase may be refused as by {@link #reserveBytes}. For one thread at a time. */
+    public void resizeReservation(long sizeBytes) {
+        long changeBytes = sizeBytes - usedBytes;
+        if (changeBytes > 0) {
+            reserveBytes(changeBytes);
+        } else if (changeBytes < 0) {
+            releaseBytes(-changeBytes);
+        }
+    }
+
     public long getLimitBytes() {
         return limitBytes;
     }
@@ -175,6 +186,15 @@ public final class MemoryReservation implements AutoCloseable {
         if (error != null) {
             handler.accept(error);
         }
+    }
+
+    /** Exempts this reservation from cancellation while it holds less than {@code sizeBytes}. */
+    public void setMinCancellableBytes(long sizeBytes) {
+        root.minCancellableBytes = sizeBytes;
+    }
+
+    boolean isCancellable() {
+        return !isCancelled() && usedBytes >= minCancellableBytes;
     }
 
     /** Throws the error with which the reservation was cancelled, if it was. */

@@ -49,7 +49,7 @@ final class TenantMemory {
 
     Optional<MemoryReservation> findLargestCancellableReservation() {
         return cancellableReservations.stream()
-                .filter(reservation -> !reservation.isCancelled() && reservation.getUsedBytes() > 0)
+                .filter(MemoryReservation::isCancellable)
                 .max(Comparator.comparingLong(MemoryReservation::getUsedBytes));
     }
 }

@@ -6,6 +6,7 @@ import io.mergepool.memory.MemoryReservation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Retains the batches of a stream in order. Concatenates consecutive small ones, whose vectors take more heap than their values. The
@@ -90,7 +91,9 @@ public final class BatchBuffer {
             RowBatch batch = batches.removeLast();
             remainingCount -= batch.rowCount();
             if (remainingCount < 0) {
-                batches.add(RowBatches.sliceRows(batch, 0, -remainingCount));
+                // A slice would keep the arrays of the removed rows, whose reservation the caller releases.
+                batches.add(RowBatches.selectRows(
+                        batch, IntStream.range(0, -remainingCount).toArray(), -remainingCount));
             } else {
                 vectorMemory.releaseBytes(VECTOR_BYTES * (batch.columns().size() + 1));
             }

@@ -6,12 +6,15 @@ import io.mergepool.format.ColumnType;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.format.batch.RowBatches;
+import io.mergepool.format.vector.LongVector;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -46,6 +49,20 @@ class BatchBufferTest {
 
             buffer.clearBatches();
             assertThat(memory.getUsedBytes()).isZero();
+        }
+    }
+
+    @Test
+    void dropsArraysOfRemovedRows() {
+        try (MemoryReservation memory = MemoryManager.createUnlimited().createReservation("acme", MemoryUse.INGEST)) {
+            BatchBuffer buffer = new BatchBuffer(memory);
+            buffer.addBatch(new RowBatch(
+                    200, List.of(new LongVector(LongStream.range(7, 207).toArray(), null)), null));
+
+            buffer.removeLastRows(199);
+
+            assertThat(((LongVector) buffer.getBatches().getFirst().columns().getFirst()).values())
+                    .containsExactly(7);
         }
     }
 }

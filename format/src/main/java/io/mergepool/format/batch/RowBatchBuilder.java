@@ -9,6 +9,7 @@ import io.mergepool.protocol.ScalarValue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a {@link RowBatch} row by row. A batch that {@link #build} returned is unaffected by later appends. */
@@ -23,9 +24,15 @@ public final class RowBatchBuilder {
     }
 
     public RowBatchBuilder(List<ColumnType> types, int expectedRowCount) {
+        this(types, expectedRowCount, _ -> {});
+    }
+
+    /** @param reserveBytes see {@link ColumnBuilder}. After it has thrown, the columns may have different row counts */
+    public RowBatchBuilder(List<ColumnType> types, int expectedRowCount, LongConsumer reserveBytes) {
         this.types = List.copyOf(types);
         this.columns = new ColumnBuilder[types.size()];
-        Arrays.setAll(columns, index -> new ColumnBuilder(types.get(index).isBytes(), expectedRowCount));
+        Arrays.setAll(
+                columns, index -> new ColumnBuilder(types.get(index).isBytes(), expectedRowCount, 0, reserveBytes));
     }
 
     public int getRowCount() {

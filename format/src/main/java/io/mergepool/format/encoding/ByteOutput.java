@@ -1,6 +1,7 @@
 package io.mergepool.format.encoding;
 
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /** A growable byte array. Integers are little-endian. */
 public final class ByteOutput {
@@ -9,10 +10,18 @@ public final class ByteOutput {
 
     private static final int MAX_GROWN_LENGTH = Integer.MAX_VALUE - 8;
 
+    private final LongConsumer reserveBytes;
     private byte[] data;
     private int size;
 
     public ByteOutput(int initialCapacity) {
+        this(initialCapacity, _ -> {});
+    }
+
+    /** @param reserveBytes receives each increase of the array's size before its allocation, and may throw to refuse it */
+    public ByteOutput(int initialCapacity, LongConsumer reserveBytes) {
+        this.reserveBytes = reserveBytes;
+        reserveBytes.accept((long) initialCapacity + PADDING_BYTES);
         data = new byte[initialCapacity + PADDING_BYTES];
     }
 
@@ -27,8 +36,10 @@ public final class ByteOutput {
     /** A method of its own, so that the JIT compiler does not copy it into every write. */
     private void growArray(int length) {
         int requiredLength = Math.addExact(Math.addExact(size, length), PADDING_BYTES);
-        data = Arrays.copyOf(data, Math.max(requiredLength, (int)
-                Math.min(MAX_GROWN_LENGTH, data.length + (long) (data.length >> 1))));
+        int newLength =
+                Math.max(requiredLength, (int) Math.min(MAX_GROWN_LENGTH, data.length + (long) (data.length >> 1)));
+        reserveBytes.accept((long) newLength - data.length);
+        data = Arrays.copyOf(data, newLength);
     }
 
     /** Returns the backing array, which the next write may replace. */

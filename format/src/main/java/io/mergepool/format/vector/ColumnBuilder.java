@@ -3,11 +3,13 @@ package io.mergepool.format.vector;
 import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.protocol.ScalarValue;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Appends values to one column. A vector that {@link #build} returned is unaffected by later appends. */
 public final class ColumnBuilder {
     private final boolean isBytes;
+    private final LongConsumer reserveBytes;
     private final ByteOutput data;
     private long[] values;
     private int[] offsets;
@@ -21,11 +23,22 @@ public final class ColumnBuilder {
     }
 
     public ColumnBuilder(boolean isBytes, int expectedRowCount, int expectedDataLength) {
+        this(isBytes, expectedRowCount, expectedDataLength, _ -> {});
+    }
+
+    /** @param reserveBytes receives each increase of the arrays' size before its allocation, and may throw to refuse it */
+    public ColumnBuilder(boolean isBytes, int expectedRowCount, int expectedDataLength, LongConsumer reserveBytes) {
+        reserveBytes.accept((long) expectedRowCount * getRowBytes(isBytes));
+        this.reserveBytes = reserveBytes;
         this.isBytes = isBytes;
         this.capacity = expectedRowCount;
-        this.data = new ByteOutput(expectedDataLength);
+        this.data = new ByteOutput(expectedDataLength, reserveBytes);
         this.values = new long[isBytes ? 0 : capacity];
         this.offsets = new int[isBytes ? capacity + 1 : 0];
+    }
+
+    private static int getRowBytes(boolean isBytes) {
+        return isBytes ? Integer.BYTES : Long.BYTES;
     }
 
     public int getRowCount() {
@@ -106,6 +119,7 @@ public final class ColumnBuilder {
 
     private boolean[] allocateNulls() {
         if (nulls == null) {
+            reserveBytes.accept(capacity);
             nulls = new boolean[capacity];
         }
         return nulls;
@@ -115,7 +129,9 @@ public final class ColumnBuilder {
         if (count <= capacity - rowCount) {
             return;
         }
-        capacity = Math.max(Math.addExact(rowCount, count), Math.max(16, 2 * capacity));
+        int newCapacity = Math.max(Math.addExact(rowCount, count), Math.max(16, 2 * capacity));
+        reserveBytes.accept(((long) newCapacity - capacity) * (getRowBytes(isBytes) + (nulls == null ? 0 : 1)));
+        capacity = newCapacity;
         if (isBytes) {
             offsets = Arrays.copyOf(offsets, capacity + 1);
         } else {

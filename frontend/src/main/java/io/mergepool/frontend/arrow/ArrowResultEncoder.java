@@ -3,6 +3,8 @@ package io.mergepool.frontend.arrow;
 import com.google.flatbuffers.FlatBufferBuilder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.batch.RowBatch;
@@ -15,6 +17,7 @@ import java.nio.ByteOrder;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import org.apache.arrow.flatbuf.FieldNode;
 import org.apache.arrow.flatbuf.MessageHeader;
 import org.apache.arrow.flatbuf.RecordBatch;
@@ -28,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class ArrowResultEncoder {
     /** The size at which a batch is split. gRPC clients accept 4 MiB by default. */
     private static final int TARGET_MESSAGE_BYTES = 1 << 20;
+
+    /** Protobuf's limit of 2 GiB, without the message's header. */
+    private static final int MAX_MESSAGE_BYTES = Integer.MAX_VALUE - (1 << 20);
 
     private static final int ALIGNMENT_BYTES = 8;
 
@@ -53,6 +59,11 @@ public final class ArrowResultEncoder {
 
     /** Returns the messages for {@code batch}, each encoded when it is requested. */
     public Iterator<Flight.FlightData> encodeBatch(RowBatch batch) {
+        return encodeBatch(batch, _ -> {});
+    }
+
+    /** @param reserveBytes receives the size of each message with one very large row before its allocation, and may throw */
+    public Iterator<Flight.FlightData> encodeBatch(RowBatch batch, LongConsumer reserveBytes) {
         return new Iterator<>() {
             private int start;
 
@@ -68,6 +79,15 @@ public final class ArrowResultEncoder {
                 while (count > 1 && sizeBytes > TARGET_MESSAGE_BYTES) {
                     count = (int) Math.clamp(count * (TARGET_MESSAGE_BYTES * 0.9 / (double) sizeBytes), 1, count - 1);
                     sizeBytes = computeBodySize(batch, start, count);
+                }
+                if (sizeBytes > MAX_MESSAGE_BYTES) {
+                    throw new MergepoolException(
+                            ErrorCode.QUERY_LIMIT_EXCEEDED,
+                            "A row of the result has %d bytes; the limit is %d"
+                                    .formatted(sizeBytes, MAX_MESSAGE_BYTES));
+                }
+                if (sizeBytes > TARGET_MESSAGE_BYTES) {
+                    reserveBytes.accept(sizeBytes);
                 }
                 start += count;
                 return encodeRows(batch, start - count, count, Math.toIntExact(sizeBytes));

@@ -188,10 +188,9 @@ public final class CallMemory extends ServerStreamTracer {
         }
         try {
             long expectedBytes = estimateMessageBytes(reservations.direct.getLimitBytes() / 2);
-            resizeReservation(
-                    reservations.direct,
+            reservations.direct.resizeReservation(
                     Math.max(0, expectedBytes + receivedBytes + unsentBytes - UNRESERVED_MESSAGE_BYTES));
-            resizeReservation(reservations.heap, Math.max(CALL_BYTES, PARSED_COPY_COUNT * parsedBytes + objectBytes));
+            reservations.heap.resizeReservation(Math.max(CALL_BYTES, PARSED_COPY_COUNT * parsedBytes + objectBytes));
         } catch (MergepoolException error) {
             closeWithError(error);
         }
@@ -214,15 +213,6 @@ public final class CallMemory extends ServerStreamTracer {
                 ? 0
                 : partialMessageBytes <= MEDIUM_MESSAGE_BYTES ? MEDIUM_MESSAGE_BYTES : SqlLimits.MAX_WRITE_BYTES;
         return Math.max(partialMessageBytes, Math.min(stepBytes, maxBytes));
-    }
-
-    private static void resizeReservation(MemoryReservation reservation, long sizeBytes) {
-        long changeBytes = sizeBytes - reservation.getUsedBytes();
-        if (changeBytes > 0) {
-            reservation.reserveBytes(changeBytes);
-        } else if (changeBytes < 0) {
-            reservation.releaseBytes(-changeBytes);
-        }
     }
 
     /** Ignores the handler once the call is refused. */

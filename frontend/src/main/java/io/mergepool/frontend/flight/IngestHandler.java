@@ -38,9 +38,13 @@ import io.mergepool.sql.parse.TableNames;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementIngest;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementIngest.TableDefinitionOptions.TableExistsOption;
 import org.apache.arrow.flight.sql.impl.FlightSql.DoPutUpdateResult;
@@ -142,6 +146,12 @@ final class IngestHandler implements PutHandler {
 
     @Override
     public void addBatch(ArrowStreamDecoder.DecodedBatch batch) {
+        try (MemoryReservation conversionMemory = session.createReservation(MemoryUse.INGEST)) {
+            addBatch(batch, conversionMemory::reserveBytes);
+        }
+    }
+
+    private void addBatch(ArrowStreamDecoder.DecodedBatch batch, LongConsumer reserveBytes) {
         int rowCount = batch.rows().rowCount();
         List<Column> columns = table.schema().columns();
         ArrowStreamDecoder.checkValueCount(rowCount, columns.size());
@@ -153,7 +163,8 @@ final class IngestHandler implements PutHandler {
             String name = batch.names().get(sourceIndex);
             if (!hasDeletedColumn && Identifiers.isSameName(name, TableSchema.DELETED_COLUMN_NAME)) {
                 hasDeletedColumn = true;
-                tombstones = readTombstones(convertColumn(batch, sourceIndex, ColumnType.BOOLEAN), rowCount);
+                tombstones =
+                        readTombstones(convertColumn(batch, sourceIndex, ColumnType.BOOLEAN, reserveBytes), rowCount);
             } else {
                 names.add(name);
                 sourceIndexes.add(sourceIndex);
@@ -164,18 +175,22 @@ final class IngestHandler implements PutHandler {
         for (int index = 0; index < columnIndexes.size(); index++) {
             int columnIndex = columnIndexes.get(index);
             vectors[columnIndex] = convertColumn(
-                    batch, sourceIndexes.get(index), columns.get(columnIndex).type());
+                    batch, sourceIndexes.get(index), columns.get(columnIndex).type(), reserveBytes);
         }
+        // The omitted columns of a type share one vector, because a message of 64 KiB may omit 8M values.
+        Map<ColumnType, ColumnVector> nullsByType = new HashMap<>();
         for (int columnIndex = 0; columnIndex < vectors.length; columnIndex++) {
             if (vectors[columnIndex] == null) {
-                vectors[columnIndex] =
-                        Batches.computeColumn(columns.get(columnIndex).type(), rowCount, rowIndex -> null);
+                vectors[columnIndex] = nullsByType.computeIfAbsent(
+                        columns.get(columnIndex).type(),
+                        type -> Batches.computeColumn(type, rowCount, _ -> null, reserveBytes));
             }
         }
         writer.addBatch(new RowBatch(rowCount, List.of(vectors), tombstones), columnIndexes, (columnIndex, type) -> {
             int index = columnIndexes.indexOf(columnIndex);
-            // NULL has the same hash in every type.
-            return index < 0 ? vectors[columnIndex] : convertColumn(batch, sourceIndexes.get(index), type);
+            // NULL has the same hash in every type. A refusal would change the hash, and one column is hashed at a
+            // time.
+            return index < 0 ? vectors[columnIndex] : convertColumn(batch, sourceIndexes.get(index), type, _ -> {});
         });
         if (hasAllBatches && rowCount > 0) {
             retainBatch(batch, vectors);
@@ -202,7 +217,8 @@ final class IngestHandler implements PutHandler {
         }
     }
 
-    private ColumnVector convertColumn(ArrowStreamDecoder.DecodedBatch batch, int sourceIndex, ColumnType type) {
+    private ColumnVector convertColumn(
+            ArrowStreamDecoder.DecodedBatch batch, int sourceIndex, ColumnType type, LongConsumer reserveBytes) {
         ColumnVector source = batch.rows().columns().get(sourceIndex);
         ColumnType sourceType = batch.types().get(sourceIndex);
         int rowCount = batch.rows().rowCount();
@@ -210,7 +226,7 @@ final class IngestHandler implements PutHandler {
         if (!isDecimalText && isRepresentedAs(sourceType, source, rowCount, type)) {
             return source;
         }
-        return Batches.computeColumn(type, rowCount, rowIndex -> {
+        IntFunction<@Nullable Object> getValue = rowIndex -> {
             Object value = SqlValues.readValue(sourceType, source, rowIndex);
             try {
                 if (isDecimalText && value instanceof String text) {
@@ -225,7 +241,8 @@ final class IngestHandler implements PutHandler {
                                         batch.names().get(sourceIndex)),
                         error);
             }
-        });
+        };
+        return Batches.computeColumn(type, rowCount, getValue, reserveBytes);
     }
 
     /** Returns whether {@code source} is a valid vector of {@code type} as it is. */

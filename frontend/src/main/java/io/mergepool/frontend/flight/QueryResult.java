@@ -39,6 +39,9 @@ final class QueryResult implements IdleStreamMonitor.IdleStream {
     /** Holds the batch that waits for the client, which outlives a query that fails meanwhile. Null until the first wait. */
     private @Nullable MemoryReservation memory;
 
+    /** Holds a large message until gRPC has copied it. */
+    private @Nullable MemoryReservation messageMemory;
+
     private long idleStartNanos = System.nanoTime();
     private boolean isSchemaSent;
     private boolean isAtEnd;
@@ -101,7 +104,7 @@ final class QueryResult implements IdleStreamMonitor.IdleStream {
     private boolean readBatch() {
         RowBatch batch = batches.readBatch();
         if (batch != null) {
-            pendingMessages = encoder.encodeBatch(batch);
+            pendingMessages = encoder.encodeBatch(batch, this::reserveMessage);
             pendingBatch = batch;
         }
         return batch != null;
@@ -124,6 +127,7 @@ final class QueryResult implements IdleStreamMonitor.IdleStream {
                     isAtEnd = !readBatch();
                 } else if (responses.isReady()) {
                     responses.onNext(pendingMessages.next());
+                    releaseMessage();
                 } else {
                     reservePendingBatch();
                     idleStartNanos = System.nanoTime();
@@ -137,6 +141,19 @@ final class QueryResult implements IdleStreamMonitor.IdleStream {
             FlightRequestHandler.sendError(responses, error);
         } finally {
             lock.unlock();
+        }
+    }
+
+    /** The columns of a row can share one value, so its message may be far larger than all that the query has reserved. */
+    private void reserveMessage(long sizeBytes) {
+        messageMemory = session.memory().createReservation(session.tenantName(), MemoryUse.STATEMENT);
+        messageMemory.reserveBytes(sizeBytes);
+    }
+
+    private void releaseMessage() {
+        if (messageMemory != null) {
+            messageMemory.close();
+            messageMemory = null;
         }
     }
 
@@ -169,6 +186,7 @@ final class QueryResult implements IdleStreamMonitor.IdleStream {
                 // gRPC keeps this object until the client has read the messages that precede the status.
                 pendingMessages = Collections.emptyIterator();
                 pendingBatch = null;
+                releaseMessage();
                 if (memory != null) {
                     memory.close();
                 }

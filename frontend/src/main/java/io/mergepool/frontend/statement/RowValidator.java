@@ -3,6 +3,7 @@ package io.mergepool.frontend.statement;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import io.mergepool.common.ErrorReason;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.format.Column;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.RowBatch;
@@ -75,17 +76,30 @@ public final class RowValidator {
                 }
             }
         }
-        int maxSizeBytes = schema.keyColumnIndexes().contains(columnIndex)
-                ? SqlLimits.MAX_KEY_VALUE_BYTES
-                : SqlLimits.MAX_VALUE_BYTES;
+        int maxSizeBytes = getMaxValueBytes(schema, columnIndex);
         if (vector instanceof BytesVector bytes && bytes.data().length > maxSizeBytes) {
             for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
                 int sizeBytes = bytes.getEnd(rowIndex) - bytes.getStart(rowIndex);
                 if (sizeBytes > maxSizeBytes && !bytes.isNull(rowIndex)) {
-                    throw createInvalidArgument("%s: the value of column %s has %d bytes; the limit is %d"
-                            .formatted(describeRow.apply(rowIndex), column.name(), sizeBytes, maxSizeBytes));
+                    throw createValueSizeError(describeRow.apply(rowIndex), schema, columnIndex, sizeBytes);
                 }
             }
         }
+    }
+
+    private static int getMaxValueBytes(TableSchema schema, int columnIndex) {
+        return schema.keyColumnIndexes().contains(columnIndex)
+                ? SqlLimits.MAX_KEY_VALUE_BYTES
+                : SqlLimits.MAX_VALUE_BYTES;
+    }
+
+    public static MergepoolException createValueSizeError(
+            String rowName, TableSchema schema, int columnIndex, int sizeBytes) {
+        return createInvalidArgument("%s: the value of column %s has %d bytes; the limit is %d"
+                .formatted(
+                        rowName,
+                        schema.columns().get(columnIndex).name(),
+                        sizeBytes,
+                        getMaxValueBytes(schema, columnIndex)));
     }
 }

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between streams of batches and streams of rows. */
@@ -63,7 +64,13 @@ public final class Batches {
 
     /** Builds a column of {@code type} from values that the type holds exactly. */
     public static ColumnVector computeColumn(ColumnType type, int rowCount, IntFunction<@Nullable Object> getValue) {
-        RowBatchBuilder builder = new RowBatchBuilder(List.of(type), rowCount);
+        return computeColumn(type, rowCount, getValue, _ -> {});
+    }
+
+    /** @param reserveBytes receives the size of the column's arrays before their allocation, and may throw */
+    public static ColumnVector computeColumn(
+            ColumnType type, int rowCount, IntFunction<@Nullable Object> getValue, LongConsumer reserveBytes) {
+        RowBatchBuilder builder = new RowBatchBuilder(List.of(type), rowCount, reserveBytes);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             builder.appendValues(Collections.singletonList(getValue.apply(rowIndex)), false);
         }
