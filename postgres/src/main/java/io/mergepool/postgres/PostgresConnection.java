@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,12 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter {
     private static final Duration AUTHENTICATION_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration THREAD_RETRY_INTERVAL = Duration.ofMillis(200);
     private static final long MAX_QUEUED_BYTES = 1 << 20;
+
+    /** The memory manager ends no connection whose messages, prepared statements and parameters take less. */
+    private static final long MIN_CANCELLABLE_BYTES = 256 << 10;
+
+    /** How long a client that does not read may delay the release of cancelled memory. */
+    private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(1);
 
     private record Task(Runnable action, long reservedBytes) {}
 
@@ -59,10 +66,20 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter {
     private volatile String tenantName = MemoryManager.NO_TENANT;
     private volatile boolean hasPassword;
     private volatile boolean isClosing;
+    private volatile boolean isWaitingForClient;
     private volatile long lastActivityNanos = System.nanoTime();
     private volatile @Nullable TenantAccess tenantAccess;
     private volatile @Nullable PostgresSession session;
-    private volatile @Nullable MemoryReservation bufferMemory;
+    private volatile @Nullable MemoryReservation connectionMemory;
+
+    /** The queued tasks that release cancelled memory. */
+    private final AtomicInteger pendingReleaseCount = new AtomicInteger();
+
+    /** Whether the session's last chunk has ended inside a message. For the thread that runs the tasks. */
+    private boolean isMessageOpen;
+
+    /** Like {@link #isMessageOpen}, in the order of the event loop's writes. */
+    private boolean isSocketInsideMessage;
 
     PostgresConnection(
             PostgresServer.Environment environment,
@@ -79,7 +96,7 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter {
     }
 
     static MessageWriter createNonBlockingWriter(Channel channel) {
-        return new MessageWriter(chunk -> {
+        return new MessageWriter((chunk, _) -> {
             var _ = channel.writeAndFlush(chunk);
         });
     }
@@ -115,7 +132,7 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter {
     private void readMessage(ByteBuf input) {
         PostgresSession currentSession = session;
         if (currentSession != null) {
-            decoder.finishAuthentication(requireNonNull(bufferMemory));
+            decoder.finishAuthentication(requireNonNull(connectionMemory));
         } else if (hasPassword) {
             throw SqlState.PROTOCOL_VIOLATION.createError("A message arrived before authentication had completed");
         }
@@ -143,17 +160,55 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter {
         tenantAccess = access;
         tenantName = access.getTenantName();
         long cancellationKey = registry.admitConnection(this, tenantName);
-        bufferMemory = services.memory().createReservation(tenantName, MemoryUse.INGEST);
+        MemoryReservation memory = services.memory().createReservation(tenantName, MemoryUse.INGEST);
+        connectionMemory = memory;
+        memory.setMinCancellableBytes(MIN_CANCELLABLE_BYTES);
+        memory.setCancellationHandler(error -> scheduleRelease(error, () -> closeWithError(error)));
         PostgresSession newSession = new PostgresSession(
                 services,
                 access,
                 handshake.getParameters(),
                 new MessageWriter(this::sendChunk),
                 cancellation,
-                channel.eventLoop());
+                channel.eventLoop(),
+                memory,
+                error -> scheduleRelease(error, requireNonNull(session)::releaseCancelledMemory));
         session = newSession;
         newSession.writeGreeting(cancellationKey);
         channel.eventLoop().execute(this::checkTimeout);
+    }
+
+    /** Cancels the running request with {@code error}, and runs {@code release} after it. Does not block. */
+    private void scheduleRelease(MergepoolException error, Runnable release) {
+        cancellation.cancelRequest(error);
+        channel.eventLoop().execute(() -> {
+            if (channel.isActive()) {
+                pendingReleaseCount.incrementAndGet();
+                addTask(
+                        () -> {
+                            release.run();
+                            pendingReleaseCount.decrementAndGet();
+                        },
+                        0);
+                startTasks();
+                scheduleReleaseCheck();
+            }
+        });
+    }
+
+    private void scheduleReleaseCheck() {
+        var _ = channel.eventLoop().schedule(this::checkRelease, RELEASE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    private void checkRelease() {
+        if (pendingReleaseCount.get() == 0 || !channel.isActive()) {
+            return;
+        }
+        if (isWaitingForClient) {
+            closeChannel();
+        } else {
+            scheduleReleaseCheck();
+        }
     }
 
     private void addTask(Runnable action, long reservedBytes) {
@@ -177,7 +232,9 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void requestThread() {
-        if (!isClosing && environment.threads().isAtLimit(tenantName)) {
+        if (!isClosing
+                && pendingReleaseCount.get() == 0
+                && environment.threads().isAtLimit(tenantName)) {
             var _ = channel.eventLoop()
                     .schedule(this::requestThread, THREAD_RETRY_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
         } else {
@@ -192,7 +249,7 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter {
                     task.action().run();
                 }
                 if (task.reservedBytes() > 0) {
-                    requireNonNull(bufferMemory).releaseBytes(task.reservedBytes());
+                    requireNonNull(connectionMemory).releaseBytes(task.reservedBytes());
                 }
             } catch (RuntimeException | StackOverflowError error) {
                 closeWithError(error);
@@ -221,20 +278,38 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter {
     }
 
     /** Blocks while the client's socket is full. */
-    private void sendChunk(ByteBuf chunk) {
+    private void sendChunk(ByteBuf chunk, boolean endsMessage) {
+        if (isClosing) {
+            chunk.release();
+            return;
+        }
         long sizeBytes = chunk.capacity();
+        if (!endsMessage) {
+            setMessageOpen(true);
+        }
         ChannelFuture write = channel.writeAndFlush(chunk);
+        setMessageOpen(!endsMessage);
         if (channel.isWritable()) {
             return;
         }
         try (MemoryReservation memory =
                 environment.services().memory().createReservation(tenantName, MemoryUse.NETWORK)) {
             memory.reserveBytes(sizeBytes);
+            isWaitingForClient = true;
             if (!write.awaitUninterruptibly(idleTimeout.toMillis()) || !write.isSuccess()) {
                 closeChannel();
             }
         } catch (MergepoolException error) {
             closeWithError(error);
+        } finally {
+            isWaitingForClient = false;
+        }
+    }
+
+    private void setMessageOpen(boolean isOpen) {
+        if (isMessageOpen != isOpen) {
+            isMessageOpen = isOpen;
+            channel.eventLoop().execute(() -> isSocketInsideMessage = isOpen);
         }
     }
 
@@ -312,9 +387,12 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter {
             isClosing = true;
             // A write on the event loop would overtake the responses that a request thread has queued there.
             channel.eventLoop().execute(() -> {
-                MessageWriter writer = createNonBlockingWriter(channel);
-                writer.writeError(PostgresException.fromError(error), true);
-                writer.flushMessages();
+                // Inside a message, the client would take the error for the rest of a value.
+                if (!isSocketInsideMessage) {
+                    MessageWriter writer = createNonBlockingWriter(channel);
+                    writer.writeError(PostgresException.fromError(error), true);
+                    writer.flushMessages();
+                }
                 closeChannel();
             });
         }
@@ -348,6 +426,6 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter {
     private void releaseResources() {
         registry.removeConnection(this);
         Optional.ofNullable(session).ifPresent(PostgresSession::close);
-        Optional.ofNullable(bufferMemory).ifPresent(MemoryReservation::close);
+        Optional.ofNullable(connectionMemory).ifPresent(MemoryReservation::close);
     }
 }

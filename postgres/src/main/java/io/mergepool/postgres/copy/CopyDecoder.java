@@ -2,6 +2,7 @@ package io.mergepool.postgres.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.postgres.wire.SqlState;
 import io.mergepool.query.SqlLimits;
@@ -18,17 +19,14 @@ public final class CopyDecoder {
         void finishRow();
     }
 
-    private static final byte[] END_MARKER = CopyFormat.END_MARKER.getBytes(UTF_8);
+    static final byte[] END_MARKER = "\\.".getBytes(UTF_8);
 
     private final CopyFormat format;
     private final byte[] nullBytes;
     private final RowConsumer consumer;
-    private final MemoryReservation memory;
 
     /** The part of the current field that earlier chunks contained. */
-    private byte[] partialField = new byte[0];
-
-    private int partialLength;
+    private final ByteOutput partialField;
 
     /** Inside quotes in CSV, or after a backslash in text. */
     private boolean isEscaped;
@@ -43,7 +41,7 @@ public final class CopyDecoder {
         this.format = format;
         this.nullBytes = format.nullText().getBytes(UTF_8);
         this.consumer = consumer;
-        this.memory = memory;
+        this.partialField = new ByteOutput(0, memory::reserveBytes);
         this.isInHeader = format.hasHeader();
     }
 
@@ -61,7 +59,7 @@ public final class CopyDecoder {
                 isEscaped = true;
                 hasEscapes = true;
             } else if (character == delimiter || character == '\n' || character == '\r') {
-                if (character != '\n' || !isAfterCarriageReturn || index > start || partialLength > 0) {
+                if (character != '\n' || !isAfterCarriageReturn || index > start || partialField.getSize() > 0) {
                     finishField(chunk, start, index, character != delimiter);
                 }
                 isAfterCarriageReturn = character == '\r';
@@ -75,32 +73,26 @@ public final class CopyDecoder {
         if (isEscaped) {
             throw SqlState.BAD_COPY_FILE_FORMAT.createError("The COPY data ends inside quotes or an escape sequence");
         }
-        if (partialLength > 0 || !isFirstField) {
-            finishField(partialField, 0, 0, true);
+        if (partialField.getSize() > 0 || !isFirstField) {
+            finishField(partialField.getData(), 0, 0, true);
         }
     }
 
     private void retainBytes(byte[] chunk, int start, int end) {
-        int length = partialLength + end - start;
-        if (length > SqlLimits.MAX_WRITE_BYTES) {
+        if (partialField.getSize() + end - start > SqlLimits.MAX_WRITE_BYTES) {
             throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError(
                     "A COPY field exceeds the limit of %d bytes".formatted(SqlLimits.MAX_WRITE_BYTES));
         }
-        if (length > partialField.length) {
-            memory.setBytes(2L * length);
-            partialField = Arrays.copyOf(partialField, 2 * length);
-        }
-        System.arraycopy(chunk, start, partialField, partialLength, end - start);
-        partialLength = length;
+        partialField.writeBytes(chunk, start, end - start);
     }
 
     private void finishField(byte[] chunk, int start, int end, boolean endsLine) {
-        if (partialLength == 0) {
+        if (partialField.getSize() == 0) {
             emitField(chunk, start, end, endsLine);
         } else {
             retainBytes(chunk, start, end);
-            emitField(partialField, 0, partialLength, endsLine);
-            partialLength = 0;
+            emitField(partialField.getData(), 0, partialField.getSize(), endsLine);
+            partialField.setSize(0);
         }
         hasEscapes = false;
         isFirstField = endsLine;

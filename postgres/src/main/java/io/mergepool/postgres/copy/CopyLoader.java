@@ -10,6 +10,7 @@ import io.mergepool.frontend.statement.RowValidator;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.postgres.wire.PostgresException;
 import io.mergepool.postgres.wire.SqlState;
+import io.mergepool.query.SqlLimits;
 import io.mergepool.query.value.SqlErrors;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,6 +29,7 @@ public final class CopyLoader implements CopyDecoder.RowConsumer, AutoCloseable 
     private final CopyDecoder decoder;
     private RowBatchBuilder builder;
     private long batchBytes;
+    private long lineBytes;
     private int fieldIndex;
     private long rowCount;
 
@@ -46,13 +48,16 @@ public final class CopyLoader implements CopyDecoder.RowConsumer, AutoCloseable 
         this.sink = sink;
         this.memory = memory;
         this.batchMemory = memory.createChild();
-        this.builder = new RowBatchBuilder(schema.getColumnTypes());
-        this.decoder = new CopyDecoder(format, this, memory.createChild());
+        try {
+            this.builder = new RowBatchBuilder(schema.getColumnTypes(), 0, batchMemory::reserveBytes);
+            this.decoder = new CopyDecoder(format, this, memory);
+        } catch (MergepoolException error) {
+            memory.close();
+            throw error;
+        }
     }
 
     public void addChunk(byte[] chunk) {
-        // The arrays of a builder grow by doubling.
-        batchMemory.setBytes(2 * BATCH_BYTES);
         decoder.decodeChunk(chunk);
     }
 
@@ -67,12 +72,23 @@ public final class CopyLoader implements CopyDecoder.RowConsumer, AutoCloseable 
     public void addField(byte[] bytes, int start, int end) {
         int columnIndex = advanceField();
         Column column = schema.columns().get(columnIndex);
+        lineBytes += end - start;
+        if (end - start > SqlLimits.MAX_VALUE_BYTES) {
+            throw RowValidator.createValueSizeError(describeRow(), schema, columnIndex, end - start);
+        }
+        if (lineBytes > SqlLimits.MAX_WRITE_BYTES) {
+            throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError(
+                    "%s exceeds the limit of %d bytes for a row".formatted(describeRow(), SqlLimits.MAX_WRITE_BYTES));
+        }
         try {
             FieldParser.appendField(builder.getColumn(columnIndex), column, bytes, start, end);
         } catch (MergepoolException error) {
-            throw SqlErrors.addLocation("Row %d, column %s".formatted(rowCount + 1, column.name()), error);
+            throw SqlErrors.addLocation("%s, column %s".formatted(describeRow(), column.name()), error);
         }
-        batchBytes += end - start;
+    }
+
+    private String describeRow() {
+        return "Row " + (rowCount + 1);
     }
 
     @Override
@@ -98,7 +114,8 @@ public final class CopyLoader implements CopyDecoder.RowConsumer, AutoCloseable 
         builder.finishRow(false);
         fieldIndex = 0;
         rowCount++;
-        batchBytes += (long) Long.BYTES * schema.columns().size();
+        batchBytes += lineBytes + (long) Long.BYTES * schema.columns().size();
+        lineBytes = 0;
         if (batchBytes >= BATCH_BYTES) {
             emitBatch();
         }
@@ -113,7 +130,9 @@ public final class CopyLoader implements CopyDecoder.RowConsumer, AutoCloseable 
         RowBatch rows = builder.build();
         RowValidator.checkRows(schema, rows, rowIndex -> "Row " + (rowCount - rows.rowCount() + rowIndex + 1));
         sink.accept(rows);
-        builder = new RowBatchBuilder(schema.getColumnTypes(), rows.rowCount() + rows.rowCount() / 16 + 1);
+        batchMemory.setBytes(0);
+        builder = new RowBatchBuilder(
+                schema.getColumnTypes(), rows.rowCount() + rows.rowCount() / 16 + 1, batchMemory::reserveBytes);
         batchBytes = 0;
     }
 

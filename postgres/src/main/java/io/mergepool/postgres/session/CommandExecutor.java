@@ -6,6 +6,7 @@ import io.mergepool.frontend.statement.SqlServices;
 import io.mergepool.frontend.statement.StatementCaller;
 import io.mergepool.frontend.statement.Transaction;
 import io.mergepool.memory.MemoryUse;
+import io.mergepool.postgres.copy.CopyEncoder;
 import io.mergepool.postgres.copy.CopyLoader;
 import io.mergepool.postgres.wire.MessageWriter;
 import io.mergepool.postgres.wire.ResultField;
@@ -142,7 +143,7 @@ record CommandExecutor(
                 yield "BEGIN";
             }
             case SqlCommand.Commit _
-            when !block.isFailed() -> {
+            when !block.isFailed() || block.getAbortCause() != null -> {
                 block.commitTransaction();
                 yield "COMMIT";
             }
@@ -218,15 +219,15 @@ record CommandExecutor(
         }
         try (ResultCursor cursor = startQuery(copy.sql(), new Object[0])) {
             writer.writeCopyResponse(false, cursor.fields().size());
+            CopyEncoder encoder = new CopyEncoder(copy.format(), writer);
             if (copy.format().hasHeader()) {
-                writer.writeCopyData(copy.format()
-                        .formatLine(
-                                cursor.fields().stream().map(ResultField::name).toArray()));
+                encoder.writeLine(
+                        cursor.fields().stream().map(ResultField::name).toArray());
             }
             long rowCount = 0;
             for (@Nullable Object[] row = cursor.readRow(); row != null; row = cursor.readRow()) {
                 cancellation.checkNotCancelled();
-                writer.writeCopyData(copy.format().formatLine(row));
+                encoder.writeLine(row);
                 rowCount++;
             }
             writer.writeSignal(MessageWriter.Signal.COPY_DONE);
@@ -244,13 +245,14 @@ record CommandExecutor(
                 ? table.schema().listVisibleIndexes()
                 : ColumnNames.resolveColumns(table, copy.columnNames());
         Transaction transaction = block.getTransaction();
-        writer.writeCopyResponse(true, columnIndexes.size());
-        writer.flushMessages();
-        return new CopyLoader(
+        CopyLoader loader = new CopyLoader(
                 table.schema(),
                 columnIndexes,
                 copy.format(),
                 session.createReservation(MemoryUse.INGEST),
                 rows -> transaction.addRows(table, rows));
+        writer.writeCopyResponse(true, columnIndexes.size());
+        writer.flushMessages();
+        return loader;
     }
 }

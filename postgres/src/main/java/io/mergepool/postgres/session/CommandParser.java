@@ -10,10 +10,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 
 /** Splits a query string into statements, and parses those that concern the session. */
 final class CommandParser {
     private static final int MAX_STATEMENT_COUNT = 10_000;
+    private static final long COMMAND_BYTES = 256;
+    private static final long NAME_BYTES = 64;
     private static final Set<String> ROW_CHANGE_KEYWORDS = Set.of("INSERT", "UPDATE", "DELETE");
 
     private final String sql;
@@ -24,14 +27,24 @@ final class CommandParser {
         this.tokens = new TokenReader(sql);
     }
 
-    /** Returns at least one command. */
-    static List<SqlCommand> parseCommands(String text) {
+    /** Returns the heap size of {@code command} without its characters. */
+    static long estimateObjectBytes(SqlCommand command) {
+        return COMMAND_BYTES
+                + (command instanceof SqlCommand.CopyIn copy
+                        ? NAME_BYTES * copy.columnNames().size()
+                        : 0);
+    }
+
+    /** Returns at least one command, and passes the heap size of each to {@code reserveBytes}. */
+    static List<SqlCommand> parseCommands(String text, LongConsumer reserveBytes) {
         SqlParser.checkLength(text);
+        reserveBytes.accept((long) Character.BYTES * text.length());
         List<SqlCommand> commands = new ArrayList<>();
         SqlTokenizer tokenizer = new SqlTokenizer(text);
         for (Token first = tokenizer.readToken(); first.kind() != Token.Kind.END; first = tokenizer.readToken()) {
             if (!first.matches(";")) {
                 commands.add(readCommand(text, first, tokenizer));
+                reserveBytes.accept(estimateObjectBytes(commands.getLast()));
             }
             if (commands.size() > MAX_STATEMENT_COUNT) {
                 throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError(

@@ -41,7 +41,6 @@ final class Portal implements AutoCloseable {
 
     void writeDescription(MessageWriter writer, List<ResultField> fields) {
         announcedFields = fields;
-        statement.announcedFields = announcedFields;
         writer.writeRowDescription(announcedFields, formats);
     }
 

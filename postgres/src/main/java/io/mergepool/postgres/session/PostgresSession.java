@@ -1,17 +1,18 @@
 package io.mergepool.postgres.session;
 
 import static io.mergepool.query.value.SqlErrors.createUnsupported;
+import static java.util.Objects.requireNonNull;
 
 import io.mergepool.common.MergepoolException;
 import io.mergepool.frontend.statement.SqlServices;
 import io.mergepool.memory.MemoryReservation;
-import io.mergepool.memory.MemoryUse;
 import io.mergepool.postgres.copy.CopyLoader;
 import io.mergepool.postgres.wire.BinaryValues;
 import io.mergepool.postgres.wire.FormatCodes;
 import io.mergepool.postgres.wire.FrontendMessage;
 import io.mergepool.postgres.wire.MessageWriter;
 import io.mergepool.postgres.wire.PostgresException;
+import io.mergepool.postgres.wire.ResultField;
 import io.mergepool.postgres.wire.SqlState;
 import io.mergepool.postgres.wire.TextValues;
 import io.mergepool.query.Session;
@@ -30,6 +31,8 @@ import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +42,9 @@ public final class PostgresSession implements AutoCloseable {
     /** An estimate for the objects of an idle connection. */
     private static final long CONNECTION_BYTES = 16 << 10;
 
-    private static final long OBJECT_BYTES = 256;
+    /** A shorter query string is not reserved, so that ROLLBACK works at the memory limit. */
+    private static final int MAX_UNRESERVED_SQL_LENGTH = 256;
+
     private static final int MAX_PARAMETER_COUNT = 65_535;
 
     /** How pgjdbc sends a java.sql.Date, for which it declares no type. */
@@ -51,7 +56,13 @@ public final class PostgresSession implements AutoCloseable {
     private final Cancellation cancellation;
     private final ScheduledExecutorService timer;
     private final SessionSettings settings;
-    private final MemoryReservation memory;
+
+    /** Holds the commands of a query string, which outlive their message during a COPY. */
+    private final MemoryReservation commandMemory;
+
+    /** Set by the memory manager, and cleared by {@link #releaseCancelledMemory}. */
+    private final AtomicReference<@Nullable MergepoolException> memoryCancellation = new AtomicReference<>();
+
     private final PreparedObjects objects;
     private final TransactionBlock block;
     private final CommandExecutor executor;
@@ -66,27 +77,36 @@ public final class PostgresSession implements AutoCloseable {
     private boolean isSkippingToSync;
     private volatile boolean isIdle;
 
+    /** Whether the transaction was aborted between two messages of a request, so that the next one must fail. */
+    private boolean isRequestAborted;
+
+    /**
+     * @param memory holds the connection's objects, and is closed by the caller
+     * @param memoryCancellationHandler must cause a call of {@link #releaseCancelledMemory} without any action of the client
+     */
     public PostgresSession(
             SqlServices services,
             TenantAccess access,
             Map<String, String> startupParameters,
             MessageWriter writer,
             Cancellation cancellation,
-            ScheduledExecutorService timer) {
+            ScheduledExecutorService timer,
+            MemoryReservation memory,
+            Consumer<MergepoolException> memoryCancellationHandler) {
         this.access = access;
         this.writer = writer;
         this.cancellation = cancellation;
         this.timer = timer;
         this.settings = new SessionSettings(startupParameters);
-        Session session =
-                services.createSession(access, cancellation::cancelRequest, () -> cancellation.getCause() != null);
-        this.memory = services.memory().createReservation(access.getTenantName(), MemoryUse.INGEST);
-        try {
-            memory.reserveBytes(CONNECTION_BYTES);
-        } catch (MergepoolException error) {
-            memory.close();
-            throw error;
-        }
+        Session session = services.createSession(
+                access,
+                error -> {
+                    memoryCancellation.set(error);
+                    memoryCancellationHandler.accept(error);
+                },
+                () -> cancellation.getCause() != null);
+        memory.reserveBytes(CONNECTION_BYTES);
+        this.commandMemory = memory.createChild();
         this.objects = new PreparedObjects(memory.createChild());
         this.block = new TransactionBlock(session, settings, objects);
         this.executor = new CommandExecutor(services, session, access, settings, block, objects, cancellation, writer);
@@ -107,6 +127,7 @@ public final class PostgresSession implements AutoCloseable {
 
     /** Answers {@code message}. Throws only an error that ends the connection. */
     public void handleMessage(FrontendMessage message) {
+        releaseCancelledMemory();
         char type = message.getType();
         boolean endsRequest = copy == null && (type == 'S' || type == 'Q' || type == 'F');
         // A client may still send the data of a COPY that has failed.
@@ -122,6 +143,21 @@ public final class PostgresSession implements AutoCloseable {
         }
     }
 
+    /** Aborts the transaction if the memory manager has cancelled one of the session's reservations. */
+    public void releaseCancelledMemory() {
+        MergepoolException error = memoryCancellation.getAndSet(null);
+        if (error == null || !(block.isOpen() || objects.hasPortals() || copy != null)) {
+            return;
+        }
+        block.abortTransaction(error);
+        isRequestAborted = deferredUpdate != null || !block.isFailed();
+        deferredUpdate = null;
+        if (copy != null) {
+            // Only during a COPY does a client expect an error at any time.
+            handleError(error, simpleCommands != null);
+        }
+    }
+
     private void handleError(RuntimeException cause, boolean endsRequest) {
         RuntimeException cancellationCause = cancellation.getCause();
         PostgresException error = PostgresException.fromError(
@@ -129,10 +165,13 @@ public final class PostgresSession implements AutoCloseable {
         if (error.getState() == SqlState.INVALID_PASSWORD) {
             throw error;
         }
+        RuntimeException abortCause = block.getAbortCause();
         closeCopy();
+        releaseCancelledMemory();
         deferredUpdate = null;
+        isRequestAborted = false;
         block.failTransaction();
-        writer.writeError(error, false);
+        writer.writeError(abortCause == null ? error : PostgresException.fromError(abortCause), false);
         if (endsRequest) {
             writeReadyForQuery();
         } else {
@@ -144,6 +183,9 @@ public final class PostgresSession implements AutoCloseable {
 
     private void dispatchMessage(FrontendMessage message) {
         access.checkToken();
+        if (isRequestAborted) {
+            throw requireNonNull(block.getAbortCause());
+        }
         if (copy != null) {
             continueCopy(copy, message);
             return;
@@ -155,8 +197,7 @@ public final class PostgresSession implements AutoCloseable {
         }
         switch (message.getType()) {
             case 'Q' -> {
-                simpleCommands =
-                        CommandParser.parseCommands(message.readString()).iterator();
+                simpleCommands = parseCommands(message.readString()).iterator();
                 runSimpleCommands(simpleCommands);
             }
             case 'P' -> handleParse(message);
@@ -181,12 +222,18 @@ public final class PostgresSession implements AutoCloseable {
         }
     }
 
+    private List<SqlCommand> parseCommands(String sql) {
+        return CommandParser.parseCommands(
+                sql, sql.length() <= MAX_UNRESERVED_SQL_LENGTH ? _ -> {} : commandMemory::reserveBytes);
+    }
+
     private static PostgresException createTypeError(FrontendMessage message) {
         return SqlState.PROTOCOL_VIOLATION.createError("Unexpected message type " + (int) message.getType());
     }
 
     private void writeReadyForQuery() {
         simpleCommands = null;
+        commandMemory.setBytes(0);
         cancellation.finishRequest(objects.hasPortals());
         settings.reportChanges(writer);
         writer.writeReadyForQuery(block.getStatus());
@@ -202,7 +249,7 @@ public final class PostgresSession implements AutoCloseable {
                 runWithTimeout(() -> {
                     executor.openCursor(portal);
                     if (portal.cursor != null) {
-                        portal.writeDescription(writer, executor.describePortal(portal));
+                        describePortal(portal);
                     }
                     executePortal(portal, 0, !commands.hasNext());
                 });
@@ -219,7 +266,8 @@ public final class PostgresSession implements AutoCloseable {
         if (name.isEmpty()) {
             objects.closeStatement(name);
         }
-        List<SqlCommand> commands = CommandParser.parseCommands(message.readString());
+        List<SqlCommand> commands = parseCommands(message.readString());
+        commandMemory.setBytes(0);
         if (commands.size() > 1) {
             throw SqlState.SYNTAX_ERROR.createError("Expected one statement to prepare, found " + commands.size());
         }
@@ -227,7 +275,7 @@ public final class PostgresSession implements AutoCloseable {
         block.checkAllowed(command);
         int declaredCount = message.readUnsignedShort();
         int parameterCount = Math.clamp(executor.countParameters(command), declaredCount, MAX_PARAMETER_COUNT);
-        List<PostgresType> types = new ArrayList<>();
+        List<PostgresType> types = new ArrayList<>(parameterCount);
         for (int index = 0; index < parameterCount; index++) {
             types.add(PostgresType.fromOid(index < declaredCount ? message.readInt() : 0));
         }
@@ -236,7 +284,10 @@ public final class PostgresSession implements AutoCloseable {
                 new PreparedCommand(
                         command,
                         types,
-                        OBJECT_BYTES + 2L * message.getSizeBytes() + (long) Long.BYTES * parameterCount));
+                        // A parameter has a declared and an inferred type.
+                        CommandParser.estimateObjectBytes(command)
+                                + 2L * message.getSizeBytes()
+                                + 2L * Long.BYTES * parameterCount));
         writer.writeSignal(MessageWriter.Signal.PARSE_COMPLETE);
     }
 
@@ -257,7 +308,8 @@ public final class PostgresSession implements AutoCloseable {
                     ? null
                     : decodeParameter(statement, index, message.readBytes(length), formats.isBinary(index));
         }
-        long sizeBytes = statement.sizeBytes + 2L * message.getSizeBytes() + SqlValues.estimateSizeBytes(parameters);
+        long sizeBytes =
+                statement.estimateTotalBytes() + 2L * message.getSizeBytes() + SqlValues.estimateSizeBytes(parameters);
         // A client may declare more parameters than the statement uses.
         @Nullable
         Object[] usedParameters = new Object[parameters.length == 0 ? 0 : executor.countParameters(statement.command)];
@@ -308,14 +360,20 @@ public final class PostgresSession implements AutoCloseable {
             PreparedCommand statement = objects.getStatement(message.readString());
             CommandExecutor.Description description = executor.describeStatement(statement);
             statement.inferredTypes = description.parameterTypes();
-            statement.announcedFields = description.fields();
+            objects.setAnnouncedFields(statement, description.fields());
             writer.writeParameterDescription(description.parameterTypes());
             writer.writeRowDescription(description.fields(), FormatCodes.TEXT);
         } else {
             Portal portal = objects.getPortal(message.readString());
             executor.openCursor(portal);
-            portal.writeDescription(writer, executor.describePortal(portal));
+            describePortal(portal);
         }
+    }
+
+    private void describePortal(Portal portal) {
+        List<ResultField> fields = executor.describePortal(portal);
+        objects.setAnnouncedFields(portal.statement, fields);
+        portal.writeDescription(writer, fields);
     }
 
     private void handleExecute(Portal portal, int maxRowCount) {
@@ -403,6 +461,5 @@ public final class PostgresSession implements AutoCloseable {
         closeCopy();
         block.discardTransaction();
         objects.close();
-        memory.close();
     }
 }

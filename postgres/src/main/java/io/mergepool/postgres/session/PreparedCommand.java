@@ -8,7 +8,12 @@ import org.jspecify.annotations.Nullable;
 /** A prepared statement, with what its client has been told about it. */
 final class PreparedCommand {
     final SqlCommand command;
+
+    /** Without {@link #announcedFields}. */
     final long sizeBytes;
+
+    /** Whether {@link PreparedObjects} holds the statement and reserves its memory. */
+    boolean isReserved;
 
     /** UNKNOWN where the client has declared no type. */
     final List<PostgresType> parameterTypes;
@@ -25,5 +30,9 @@ final class PreparedCommand {
         this.command = command;
         this.parameterTypes = parameterTypes;
         this.sizeBytes = sizeBytes;
+    }
+
+    long estimateTotalBytes() {
+        return sizeBytes + (announcedFields == null ? 0 : ResultField.estimateSizeBytes(announcedFields));
     }
 }

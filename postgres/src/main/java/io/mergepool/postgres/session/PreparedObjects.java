@@ -1,6 +1,7 @@
 package io.mergepool.postgres.session;
 
 import io.mergepool.memory.MemoryReservation;
+import io.mergepool.postgres.wire.ResultField;
 import io.mergepool.postgres.wire.SqlState;
 import io.mergepool.query.value.SqlErrors;
 import java.util.HashMap;
@@ -24,7 +25,19 @@ final class PreparedObjects implements AutoCloseable {
         }
         closeStatement(name);
         memory.reserveBytes(statement.sizeBytes);
+        statement.isReserved = true;
         statementsByName.put(name, statement);
+    }
+
+    /** Call it before {@code fields} are sent. Those of {@code SELECT *} can be a thousand times as large as the statement. */
+    void setAnnouncedFields(PreparedCommand statement, List<ResultField> fields) {
+        if (statement.isReserved) {
+            memory.resizeReservation(memory.getUsedBytes()
+                    - statement.estimateTotalBytes()
+                    + statement.sizeBytes
+                    + ResultField.estimateSizeBytes(fields));
+        }
+        statement.announcedFields = fields;
     }
 
     PreparedCommand getStatement(String name) {
@@ -39,7 +52,8 @@ final class PreparedObjects implements AutoCloseable {
     void closeStatement(String name) {
         PreparedCommand statement = statementsByName.remove(name);
         if (statement != null) {
-            memory.releaseBytes(statement.sizeBytes);
+            statement.isReserved = false;
+            memory.releaseBytes(statement.estimateTotalBytes());
         }
     }
 

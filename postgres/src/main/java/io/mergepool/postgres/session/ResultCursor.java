@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 interface ResultCursor extends AutoCloseable {
     List<ResultField> fields();
 
-    /** Returns null after the last row. */
+    /** Returns null after the last row. Text may be a {@link io.mergepool.postgres.wire.Utf8Value}. */
     @Nullable
     Object @Nullable [] readRow();
 

@@ -23,6 +23,7 @@ final class TransactionBlock {
     private @Nullable Transaction transaction;
     private boolean isExplicit;
     private boolean isFailed;
+    private @Nullable RuntimeException abortCause;
 
     TransactionBlock(Session session, SessionSettings settings, PreparedObjects objects) {
         this.session = session;
@@ -79,6 +80,9 @@ final class TransactionBlock {
 
     void commitTransaction() {
         isExplicit = false;
+        if (abortCause != null) {
+            throw abortCause;
+        }
         objects.closePortals();
         Transaction committed = transaction;
         if (committed != null) {
@@ -111,22 +115,43 @@ final class TransactionBlock {
     /** Drops all that is not committed. */
     void discardTransaction() {
         objects.closePortals();
+        discardChanges();
+        settings.restoreState(committedSettings);
+        isExplicit = false;
+        isFailed = false;
+        abortCause = null;
+    }
+
+    private void discardChanges() {
         if (transaction != null) {
             transaction.close();
             transaction = null;
         }
-        settings.restoreState(committedSettings);
         savepoints.clear();
-        isExplicit = false;
-        isFailed = false;
     }
 
     void failTransaction() {
-        if (isExplicit) {
-            isFailed = true;
-        } else {
+        if (!isExplicit) {
             discardTransaction();
+            return;
         }
+        isFailed = true;
+        if (savepoints.isEmpty()) {
+            discardChanges();
+        }
+    }
+
+    /** Frees the rows, savepoints and portals. Until the transaction ends, {@code cause} is the error of each statement, and of a commit. */
+    void abortTransaction(RuntimeException cause) {
+        objects.closePortals();
+        discardChanges();
+        isFailed = isExplicit;
+        abortCause = cause;
+    }
+
+    @Nullable
+    RuntimeException getAbortCause() {
+        return abortCause;
     }
 
     void createSavepoint(String name) {

@@ -6,12 +6,20 @@ import io.mergepool.sql.bind.PostgresType;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the server's messages, and passes them on in chunks. For one thread at a time. */
 public final class MessageWriter {
     private static final int CHUNK_BYTES = 64 << 10;
+
+    /** PostgreSQL's limit. */
+    private static final int MAX_MESSAGE_BYTES = (1 << 30) - 1;
+
+    /** Takes ownership of each chunk. */
+    public interface ChunkSink {
+        /** @param endsMessage false if the chunk's last message continues in the next chunk */
+        void sendChunk(ByteBuf chunk, boolean endsMessage);
+    }
 
     /** The messages that have no body. */
     public enum Signal {
@@ -30,10 +38,17 @@ public final class MessageWriter {
         }
     }
 
-    private final Consumer<ByteBuf> sink;
+    private final ChunkSink sink;
     private ByteBuf buffer = createBuffer();
+    private int messageStart;
 
-    public MessageWriter(Consumer<ByteBuf> sink) {
+    /** The bytes of the current message that were only counted, because it exceeds a chunk. */
+    private long omittedBytes;
+
+    /** Whether the length of the current message is written, so that its body can be sent in chunks. */
+    private boolean isStreaming;
+
+    public MessageWriter(ChunkSink sink) {
         this.sink = sink;
     }
 
@@ -43,10 +58,14 @@ public final class MessageWriter {
 
     public void flushMessages() {
         if (buffer.isReadable()) {
-            ByteBuf chunk = buffer;
-            buffer = createBuffer();
-            sink.accept(chunk);
+            sendBuffer(true);
         }
+    }
+
+    private void sendBuffer(boolean endsMessage) {
+        ByteBuf chunk = buffer;
+        buffer = createBuffer();
+        sink.sendChunk(chunk, endsMessage);
     }
 
     public void writeSignal(Signal signal) {
@@ -134,17 +153,18 @@ public final class MessageWriter {
         writeMessage('D', () -> {
             buffer.writeShort(row.length);
             for (int index = 0; index < row.length; index++) {
-                int start = buffer.writeInt(-1).writerIndex();
                 Object value = row[index];
                 if (value == null) {
-                    continue;
-                }
-                if (formats.isBinary(index)) {
+                    buffer.writeInt(-1);
+                } else if (formats.isBinary(index) && !(value instanceof Utf8Value)) {
+                    int start = buffer.writeInt(0).writerIndex();
                     BinaryValues.writeValue(buffer, fields.get(index), value);
+                    buffer.setInt(start - Integer.BYTES, buffer.writerIndex() - start);
                 } else {
-                    buffer.writeBytes(TextValues.formatValue(value).getBytes(UTF_8));
+                    Utf8Value text = Utf8Value.fromValue(value);
+                    buffer.writeInt(text.end() - text.start());
+                    appendBytes(text.data(), text.start(), text.end());
                 }
-                buffer.setInt(start - Integer.BYTES, buffer.writerIndex() - start);
             }
         });
     }
@@ -156,25 +176,69 @@ public final class MessageWriter {
                 () -> buffer.writeByte(0).writeShort(columnCount).writeZero(Short.BYTES * columnCount));
     }
 
-    public void writeCopyData(String line) {
-        writeMessage('d', () -> buffer.writeBytes(line.getBytes(UTF_8)));
+    /** @param lineWriter calls {@link #appendBytes} and {@link #appendByte}. It runs twice for a long line */
+    public void writeCopyData(Runnable lineWriter) {
+        writeMessage('d', lineWriter);
+    }
+
+    /** Adds {@code data[start, end)} to the body of the current message. */
+    public void appendBytes(byte[] data, int start, int end) {
+        for (int index = start; index < end; index += CHUNK_BYTES) {
+            int length = Math.min(CHUNK_BYTES, end - index);
+            if (prepareAppend(length)) {
+                buffer.writeBytes(data, index, length);
+            }
+        }
+    }
+
+    public void appendByte(int value) {
+        if (prepareAppend(1)) {
+            buffer.writeByte(value);
+        }
+    }
+
+    /** Returns false if the next {@code length} bytes are only counted. */
+    private boolean prepareAppend(int length) {
+        if (isStreaming) {
+            if (buffer.readableBytes() >= CHUNK_BYTES) {
+                sendBuffer(false);
+            }
+            return true;
+        }
+        if (buffer.writerIndex() - messageStart + length <= CHUNK_BYTES) {
+            return true;
+        }
+        omittedBytes += length;
+        if (omittedBytes + buffer.writerIndex() - messageStart > MAX_MESSAGE_BYTES) {
+            throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError(
+                    "A row of the result exceeds the limit of %d bytes".formatted(MAX_MESSAGE_BYTES));
+        }
+        return false;
     }
 
     private void writeString(String text) {
         buffer.writeBytes(text.replace('\0', ' ').getBytes(UTF_8)).writeByte(0);
     }
 
+    /** A body that exceeds a chunk is written twice: to measure it, and to send it. If the first run throws, nothing is written. */
     private void writeMessage(char type, Runnable bodyWriter) {
-        int start = buffer.writerIndex();
-        buffer.writeByte(type).writeInt(0);
+        messageStart = buffer.writerIndex();
+        omittedBytes = 0;
+        int bodyStart = buffer.writeByte(type).writeInt(0).writerIndex();
         try {
             bodyWriter.run();
         } catch (RuntimeException error) {
-            buffer.writerIndex(start);
+            buffer.writerIndex(messageStart);
             throw error;
         }
-        buffer.setInt(start + 1, buffer.writerIndex() - start - 1);
-        if (buffer.readableBytes() >= CHUNK_BYTES) {
+        buffer.setInt(messageStart + 1, Math.toIntExact(omittedBytes + buffer.writerIndex() - messageStart - 1));
+        if (omittedBytes > 0) {
+            buffer.writerIndex(bodyStart);
+            isStreaming = true;
+            bodyWriter.run();
+            isStreaming = false;
+        }
+        if (omittedBytes > 0 || buffer.readableBytes() >= CHUNK_BYTES) {
             flushMessages();
         }
     }

@@ -3,6 +3,7 @@ package io.mergepool.postgres.wire;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.sql.bind.PostgresType;
+import java.util.List;
 
 /**
  * A column of a RowDescription.
@@ -11,6 +12,17 @@ import io.mergepool.sql.bind.PostgresType;
  */
 public record ResultField(String name, PostgresType type, int typeModifier) {
     private static final int TYPE_MODIFIER_OFFSET = 4;
+
+    /** The objects of a field in a cursor and in its description, without the characters of its name. */
+    private static final long OBJECT_BYTES = 160;
+
+    public static long estimateSizeBytes(List<ResultField> fields) {
+        long sizeBytes = 0;
+        for (ResultField field : fields) {
+            sizeBytes += OBJECT_BYTES + (long) Character.BYTES * field.name().length();
+        }
+        return sizeBytes;
+    }
 
     public static ResultField fromColumn(Column column) {
         ColumnType type = column.type();
