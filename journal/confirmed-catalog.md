@@ -24,6 +24,20 @@ Only the last was built.
 which records the lookups of a plan, and reads the leader's catalog before any result or final error that no owner or leader has
 checked. `EntryPointTest` fails for a new RPC, action or command until that is listed.
 
+## Cost
+
+Medians in microseconds of three alternating runs, with one client and three nodes in one process, on a busy machine. The client's node has
+no shard. The new build also has the other fixes of its release. Each run was stopped after 40 s, and a dash marks what it had not reached.
+
+| Request | 0.4.0 | New |
+|---|---|---|
+| A lookup in one `DoGet` | 609, 489, 532 | 511, 564, 449 |
+| An ingest of one row, which waits for the 4 ms between slots | -, 4241, 4201 | -, 4172, 4235 |
+| A lookup with `GetFlightInfo`, whose client uses the announced schema | -, 918, 836 | 1101, 1230, 1262 |
+| `GetSchema` | -, 449, 373 | 641, 602, 677 |
+
+A one-row `INSERT` and a repeat were not measured.
+
 ## Wrong guesses
 
 - The leader seemed the place to check a repeat's table. But it answers a repeat without its lease, so after a pause its own catalog can be
