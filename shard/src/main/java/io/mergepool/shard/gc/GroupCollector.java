@@ -45,6 +45,9 @@ public final class GroupCollector {
     private final Map<String, PreviousEpochPins> gatesByMarker = new HashMap<>();
     private final Map<String, Long> fileDeletionNanosByMarker = new HashMap<>();
     private long lastLeaderCheckNanos;
+    /** The live nodes at the last check. A change may have left a stream without tenants also without a leader. */
+    private List<String> checkedNodeIds = List.of();
+
     private int passCountUntilListing;
 
     public GroupCollector(HostContext context, GroupLeases membership, Version1LogRecovery recovery, GroupLog log) {
@@ -69,10 +72,14 @@ public final class GroupCollector {
         context.scheduleTask(context.configuration.lease().timeout(), () -> {
             List<NodeMember> nodes = membership.getLiveNodes();
             if (nodes.isEmpty() || !nodes.getFirst().nodeId().equals(context.nodeId)) {
+                checkedNodeIds = List.of();
                 collectPeriodically();
                 return;
             }
-            if (context.hasElapsed(lastLeaderCheckNanos, context.configuration.sweepInterval())) {
+            List<String> nodeIds = nodes.stream().map(NodeMember::nodeId).toList();
+            if (!nodeIds.equals(checkedNodeIds)
+                    || context.hasElapsed(lastLeaderCheckNanos, context.configuration.sweepInterval())) {
+                checkedNodeIds = nodeIds;
                 lastLeaderCheckNanos = context.loop.getNanoTime();
                 log.checkLeaders();
             }
