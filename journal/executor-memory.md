@@ -21,7 +21,7 @@ page; a page's values entered a column's dictionary whatever their size; an outp
 reached 32 MiB; and eight upcoming inputs were prefetched whatever their pages took.
 
 With the executor's collector and a heap of 512 MiB, merges of incompressible rows of 16, 45 and 63 MB completed, from deltas and from base
-files, with equal and with distinct keys (six cases of 600 to 900 MB, one run each).
+files, with equal and with distinct keys (six cases of 450 to 900 MB, one run each).
 
 `bench merge`, in millions of rows per CPU-second, alternately on three shared cores of a busy machine. The noise exceeds any difference.
 The number of reads and the size of the output are identical in every case.
