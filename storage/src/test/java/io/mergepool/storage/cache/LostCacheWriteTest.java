@@ -16,6 +16,7 @@ import io.mergepool.format.parquet.BaseFiles;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.storage.ShardTable;
 import io.mergepool.store.InMemoryObjectStore;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -109,6 +110,16 @@ final class LostCacheWriteTest {
     @Test
     void readsNoKeyIndexOfAnotherStoredFile() {
         saltSeed = OptionalInt.of(1);
+        assertReplacedObjectFails();
+    }
+
+    @Test
+    @ExpectedFailure("Nothing in a range of an unsalted key index names its file")
+    void readsNoKeyIndexOfAnotherStoredFileOfFormatVersion3() {
+        assertReplacedObjectFails();
+    }
+
+    private void assertReplacedObjectFails() {
         storeFile("other", FIRST_KEY + (1L << 40), true);
         FileMetadata file = storeFile("own", FIRST_KEY, true);
         try (BlockCache cache = new BlockCache(bucket, directory, 1L << 30, Long.MAX_VALUE);
