@@ -122,16 +122,24 @@ public final class RecordChangeSet implements ChangeSet {
         return rowCount;
     }
 
-    /** Returns the rows that were added, as one batch for each table. */
+    /** Returns the rows that were added, as one batch for each table. That copy is not retained, because an ingest keeps the originals. */
     public List<TableRows> listRows() {
         return buffersByTableId.values().stream()
-                .map(buffer -> new TableRows(buffer.table(), buffer.batches().concatenateBatches()))
+                .map(buffer -> new TableRows(
+                        buffer.table(), RowBatches.concatenate(buffer.batches().getBatches())))
                 .toList();
     }
 
     @Override
     public CompletableFuture<CommitOutcome> commitChanges(@Nullable RequestId requestId, CommitRequest header) {
-        return session.commitRecord(listRows(), requestId, header);
+        // The concatenated rows are garbage once they are encoded.
+        try (MemoryReservation copy = memory.createChild()) {
+            if (buffersByTableId.values().stream()
+                    .anyMatch(buffer -> buffer.batches().getBatches().size() > 1)) {
+                copy.forceReserveBytes(sizeBytes);
+            }
+            return session.commitRecord(listRows(), requestId, header);
+        }
     }
 
     @Override
