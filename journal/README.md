@@ -82,6 +82,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 ## A node's CPU and memory
 
 - [One owner of a node's memory](node-memory.md)
+- [The log leader's memory](leader-memory.md)
 - [One tenant's concurrency](tenant-concurrency.md)
 - [Storage node throughput](node-throughput.md)
 - [A node's CPU for each ingested row](ingest-cpu.md)
