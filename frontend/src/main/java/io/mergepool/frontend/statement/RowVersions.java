@@ -36,6 +36,9 @@ final class RowVersions {
 
     private long compactedBytes;
 
+    /** The rows of the only change so far, if they are large and their columns have no spare capacity worth a copy. */
+    private @Nullable RowBatch onlyChange;
+
     private record Version(RowBatch batch, int rowIndex) {
         long estimateSizeBytes() {
             return RowValidator.estimateRowBytes(batch, rowIndex);
@@ -63,7 +66,10 @@ final class RowVersions {
         if (rowIndexes.length == 0) {
             return;
         }
-        checkSize(RowBatches.estimateSizeBytes(rows));
+        long sizeBytes = RowBatches.estimateSizeBytes(rows);
+        checkSize(sizeBytes);
+        boolean isCompact = sizeBytes >= MIN_COMPACTION_BYTES && heapBytes <= sizeBytes + sizeBytes / 8;
+        onlyChange = retainedBytes == 0 && isCompact && rowIndexes.length == versions.length ? rows : null;
         retainedBytes += heapBytes + (long) COLUMN_OVERHEAD_BYTES * types.size();
         reserveAtLeast(retainedMemory, retainedBytes - candidateBytes);
         for (int index = 0; index < rowIndexes.length; index++) {
@@ -89,7 +95,7 @@ final class RowVersions {
     }
 
     RowBatch copyChangedRows(boolean areTombstones) {
-        return copyRows(listChangedIndexes(), areTombstones);
+        return onlyChange != null && !areTombstones ? onlyChange : copyRows(listChangedIndexes(), areTombstones);
     }
 
     private List<Integer> listChangedIndexes() {
