@@ -118,7 +118,8 @@ final class PlanExecutor {
                                 .filter(filter -> isApplicable(filter, scan.table()))
                                 .toList(),
                 fragment.caches.pages(),
-                cachesProjection);
+                cachesProjection,
+                tasks.getMemory());
     }
 
     private boolean isApplicable(RuntimeFilter filter, TableDefinition table) {

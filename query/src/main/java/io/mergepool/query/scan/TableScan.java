@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.memory.MemoryReservation;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.query.pipeline.Pipeline;
 import io.mergepool.query.plan.PlanNode;
@@ -26,6 +27,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  *
  * @param runtimeFilters refer to the columns of the table
  * @param cachesProjection whether the projected columns enter the page cache
+ * @param queryMemory holds the list of splits
  */
 public record TableScan(
         PlanNode.Scan node,
@@ -33,7 +35,8 @@ public record TableScan(
         List<ShardSnapshot> snapshots,
         List<RuntimeFilter> runtimeFilters,
         ColumnPageCache pageCache,
-        boolean cachesProjection) {
+        boolean cachesProjection,
+        MemoryReservation queryMemory) {
     /** Small enough that workers finish together, and large enough to reuse what they know of a dictionary. */
     private static final int SPLIT_ROW_COUNT = 1 << 15;
 
@@ -42,7 +45,7 @@ public record TableScan(
     }
 
     public List<ScanSplit> listSplits() {
-        return isEmpty() ? List.of() : ScanSplits.listSplits(snapshots, plan.request());
+        return isEmpty() ? List.of() : ScanSplits.listSplits(snapshots, plan.request(), queryMemory::reserveBytes);
     }
 
     private ScanRequest.Builder createRequest() {

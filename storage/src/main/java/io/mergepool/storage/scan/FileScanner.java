@@ -32,8 +32,10 @@ final class FileScanner implements RowSource {
     private final ShardSnapshot snapshot;
     private final ScanContext context;
     private final ScanBuffers buffers;
-    private final PageLoader loader;
     private final RowReader rowReader;
+
+    /** Null until the first read: it has arrays of all columns, and the scanner of a listed block reads nothing. */
+    private @Nullable PageLoader loader;
 
     /** @param buffers hold the selection and the gathered columns of the current window */
     FileScanner(ShardSnapshot snapshot, BaseFile file, ScanContext context, ScanBuffers buffers) {
@@ -47,7 +49,13 @@ final class FileScanner implements RowSource {
         this.file = file;
         this.context = context;
         this.buffers = buffers;
-        this.loader = new PageLoader(file, context::getDecodeBuffers);
+    }
+
+    private PageLoader getLoader() {
+        if (loader == null) {
+            loader = new PageLoader(file, context::getDecodeBuffers);
+        }
+        return loader;
     }
 
     @Override
@@ -110,7 +118,7 @@ final class FileScanner implements RowSource {
     @Override
     public RowWindow selectRows(int pageIndex, int[] rowsInPage) {
         IntFunction<ColumnPage> columns = columnIndex -> {
-            ColumnPage page = loader.findCachedPage(columnIndex, pageIndex);
+            ColumnPage page = getLoader().findCachedPage(columnIndex, pageIndex);
             return page != null ? page : new LazyPage(columnIndex, pageIndex, file.prefetcher.isLocal());
         };
         return new RowWindow(columns, rowsInPage, rowsInPage.length, buffers).applyFilter(context.filter);
@@ -174,7 +182,7 @@ final class FileScanner implements RowSource {
         private ColumnPage getWholePage() {
             if (wholePage == null) {
                 reservePage();
-                wholePage = loader.getPage(columnIndex, pageIndex, shouldCache ? context.pageCache : null);
+                wholePage = getLoader().getPage(columnIndex, pageIndex, shouldCache ? context.pageCache : null);
             }
             return wholePage;
         }
@@ -207,7 +215,7 @@ final class FileScanner implements RowSource {
     ColumnVector readRows(int columnIndex, int[] ascendingRowIndexes, int count) {
         int pageIndex = count == 0 || file.cachedPages.get() == null ? -1 : findPageOfRow(ascendingRowIndexes[0]);
         ColumnPage cachedPage = pageIndex >= 0 && ascendingRowIndexes[count - 1] < getPageStartRow(pageIndex + 1)
-                ? loader.findCachedPage(columnIndex, pageIndex)
+                ? getLoader().findCachedPage(columnIndex, pageIndex)
                 : null;
         if (cachedPage == null) {
             return rowReader.readRows(columnIndex, ascendingRowIndexes, count);

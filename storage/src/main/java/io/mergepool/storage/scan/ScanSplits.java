@@ -15,6 +15,7 @@ import io.mergepool.storage.visibility.RowReference;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,16 +26,28 @@ public final class ScanSplits {
 
     private static final int KEYS_PER_SPLIT = 1024;
 
+    /** A block, its id and its scanner. */
+    private static final long SPLIT_BYTES = 256;
+
     private ScanSplits() {}
 
     /** May block to search files for the bounds. The splits of whole keys, and their windows, are in key order. */
     public static List<ScanSplit> listSplits(List<ShardSnapshot> snapshots, ScanRequest request) {
-        return listSplits(snapshots, request, null);
+        return listSplits(snapshots, request, _ -> {});
+    }
+
+    /** @param reserveBytes receives the heap size of the splits as they are listed, and may throw. Each range has splits in each shard */
+    public static List<ScanSplit> listSplits(
+            List<ShardSnapshot> snapshots, ScanRequest request, LongConsumer reserveBytes) {
+        return listSplits(snapshots, request, null, reserveBytes);
     }
 
     /** @param cacheMemory for a {@link KeyedRowCache}. Unless it is null, the splits must be read one after another */
     static List<ScanSplit> listSplits(
-            List<ShardSnapshot> snapshots, ScanRequest request, @Nullable MemoryReservation cacheMemory) {
+            List<ShardSnapshot> snapshots,
+            ScanRequest request,
+            @Nullable MemoryReservation cacheMemory,
+            LongConsumer reserveBytes) {
         List<ScanSplit> splits = new ArrayList<>();
         if (request.getKeysCount() > 0) {
             Lists.partition(request.getKeysList(), KEYS_PER_SPLIT)
@@ -43,9 +56,23 @@ public final class ScanSplits {
         }
         ScanContext context = new ScanContext(request, PageFilter.NONE, null, false, _ -> {});
         for (KeyBounds bounds : KeyBounds.fromRequest(request)) {
-            snapshots.forEach(snapshot -> splits.addAll(listRangeSplits(snapshot, bounds, context)));
+            for (ShardSnapshot snapshot : snapshots) {
+                for (ScanSplit split : listRangeSplits(snapshot, bounds, context)) {
+                    if (split.getRowCount() > 0) {
+                        reserveBytes.accept(estimateSizeBytes(split, bounds));
+                        splits.add(split);
+                    }
+                }
+            }
         }
         return splits;
+    }
+
+    private static long estimateSizeBytes(ScanSplit split, KeyBounds bounds) {
+        return SPLIT_BYTES
+                + (split instanceof SequenceSplit
+                        ? (long) Long.BYTES * split.getRowCount()
+                        : (long) bounds.start().length + bounds.end().length);
     }
 
     private static List<ScanSplit> listRangeSplits(ShardSnapshot snapshot, KeyBounds bounds, ScanContext context) {

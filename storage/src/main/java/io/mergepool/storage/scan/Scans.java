@@ -45,7 +45,7 @@ public final class Scans {
             }
             return new ProjectionResult(
                     Iterators.concat(Iterators.transform(
-                            ScanSplits.listSplits(snapshots, request, cacheMemory)
+                            ScanSplits.listSplits(snapshots, request, cacheMemory, _ -> {})
                                     .iterator(),
                             split -> split.readWindows(context))),
                     request,
