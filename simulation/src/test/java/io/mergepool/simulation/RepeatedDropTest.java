@@ -1,0 +1,132 @@
+package io.mergepool.simulation;
+
+import static io.mergepool.simulation.ScriptedCluster.SHARD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.protocol.JobStatus;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.simulation.SimulatedBucket.Fault;
+import io.mergepool.simulation.SimulatedBucket.Operation;
+import io.mergepool.testsupport.ExpectedFailure;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One client drops a partition after another, beside the owner's flushes, merges and statements. */
+class RepeatedDropTest {
+    private static final long FIRST_DROPPED_DAY = 100;
+    private static final Duration DROP_INTERVAL = Duration.ofMillis(200);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    private final ScriptedCluster script = new ScriptedCluster();
+    private final Simulator simulator = script.simulator;
+    private int dropCount;
+    private int evaluationCount;
+
+    @BeforeEach
+    void createTable() {
+        script.createTable();
+        script.upsertRows(1, 1, 17);
+    }
+
+    private CompletableFuture<?> dropNextDay() {
+        return script.commitPartitionDrop(
+                        OptionalLong.of(FIRST_DROPPED_DAY + dropCount), script.owner.writer.createRequestId())
+                .thenRun(() -> dropCount++);
+    }
+
+    private void repeatDrops(Duration interval) {
+        var _ = dropNextDay().thenRun(() -> script.owner.process.schedule(interval, () -> repeatDrops(interval)));
+    }
+
+    /** Returns whether a queued job exists, and the owner accepts its result after {@code mergeDuration}. */
+    private boolean tryMerge(Duration mergeDuration) {
+        Optional<JobStatus> job = script.owner.getStatus().getJobsList().stream()
+                .filter(status -> status.getState() == JobStatus.State.QUEUED)
+                .findFirst();
+        if (job.isEmpty()) {
+            return false;
+        }
+        try {
+            ScriptedCluster.Attempt attempt =
+                    script.beginAttempt(job.get().getJob().getJobId());
+            attempt.workFor(mergeDuration);
+            return attempt.uploadOutputs().reportResult().getIsAccepted();
+        } catch (MergepoolException error) {
+            if (error.getCode() != ErrorCode.FENCED && error.getCode() != ErrorCode.NOT_OWNER) {
+                throw error;
+            }
+            return false;
+        }
+    }
+
+    private void assertMergeIsInstalled(Duration mergeDuration, Duration timeout) {
+        long endNanos = simulator.loop.getNanoTime() + timeout.toNanos();
+        while (simulator.loop.getNanoTime() < endNanos && !tryMerge(mergeDuration)) {
+            simulator.advanceTime(POLL_INTERVAL);
+        }
+        simulator.advanceTime(Duration.ofSeconds(1));
+        assertThat(script.getManifest().getLastRunId()).isPositive();
+        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
+    }
+
+    /** UPDATE table SET value = 2 WHERE id = 1, with a scan of the table. */
+    private SimulatedStatement createUpdate() {
+        List<ShardId> shards = List.of(SHARD);
+        return new SimulatedStatement(
+                script.cluster, script.owner, shards, false, script.owner.writer.createRequestId(), (_, _, _) -> {
+                    evaluationCount++;
+                    return SimulatedStatement.createEvaluation(shards, Map.of(SHARD, script.createUpserts(2, 1)));
+                });
+    }
+
+    @Test
+    @ExpectedFailure("The drops of a table with few shards get hundreds of edits ahead of its owners")
+    void pacesDropsUntilOwnerHasFlushed() {
+        script.cluster.bucket.setFaultScript(request ->
+                request.operation() == Operation.PUT && request.key().endsWith("/manifest") ? Fault.HOLD : Fault.NONE);
+
+        repeatDrops(Duration.ZERO);
+        simulator.advanceTime(Duration.ofSeconds(4));
+
+        assertThat(dropCount).isBetween(1, 16);
+    }
+
+    @Test
+    @ExpectedFailure("Each drop restarts the table's merges")
+    void installsShortMergeBetweenDrops() {
+        repeatDrops(DROP_INTERVAL);
+
+        assertMergeIsInstalled(Duration.ofSeconds(2), Duration.ofSeconds(30));
+    }
+
+    @Test
+    @ExpectedFailure("Each drop restarts the table's merges")
+    void installsMergeThatIsLongerThanDropInterval() {
+        repeatDrops(Duration.ofSeconds(20));
+
+        assertMergeIsInstalled(Duration.ofSeconds(30), Duration.ofMinutes(3));
+    }
+
+    @Test
+    @ExpectedFailure("A drop does not wait for the statement that the previous drop has refused")
+    void commitsStatementWithSecondEvaluation() {
+        repeatDrops(DROP_INTERVAL);
+
+        CompletableFuture<?> update = createUpdate().executeStatement(Duration.ofSeconds(8));
+
+        assertThat(simulator.runUntil(update::isDone, Duration.ofSeconds(30))).isTrue();
+        simulator.waitForResult(update);
+        assertThat(evaluationCount).isEqualTo(2);
+        int earlierDropCount = dropCount;
+        simulator.advanceTime(Duration.ofSeconds(1));
+        assertThat(dropCount).isGreaterThan(earlierDropCount);
+    }
+}
