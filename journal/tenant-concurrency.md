@@ -48,7 +48,8 @@ The cause is not confirmed. There are two candidates:
   hold more than they reserve.
 - The takeover may have read the killed node's backlog of about 1.2 GB without a reservation.
 
-Next, run those three scenarios with a kill and take a heap dump at the exit.
+A later [audit](memory-audit.md#unread-queries) measured the first candidate on one node, and did not confirm it. Nobody has yet run those three scenarios
+with a kill and taken a heap dump at the exit.
 
 ## Reserved against measured memory
 

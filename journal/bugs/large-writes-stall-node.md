@@ -17,6 +17,11 @@ Queries on such rows do not wait for free heap, because that would block the que
 With the whole cluster on five CPUs, one run each, the longest allocation stall was 0.3 s for 0.3.0, and 1.5 s before and after that change. The other tenant's longest request took 1.7, 10.2 and 2.7 s.
 The log's leader now receives all rows of a tenant, and a stall above 500 ms ends its term. Parsing and copying those messages took under a quarter of the network threads' busy time.
 
+**A further attempt** listed each allocation of that `UPDATE` with JFR: 113 MB until the row is readable. The scan, the new version, the encoder's buffer
+and its result, the section, the slot, the publisher's array and the decoded row take one copy each, and the test's store two. The new version
+of a large row is no longer copied, and the test now measures 79 MB against its limit of 60. Five of the remaining copies are in the log's data path.
+The stall was not measured again, because no idle CPUs were available. **It remains open.**
+
 **Cost:** An ingest message above 2.7 MiB waits up to 4 s while the heap is above 80%. With collectors other than ZGC nothing waits
 any more, because they free nothing meanwhile.
 
