@@ -11,9 +11,11 @@
 | A `DECIMAL`, as in PostgreSQL | Chosen. The parser no longer looks at the exponent |
 
 PostgreSQL's `numeric` has no limit of 38 digits, and psycopg2 also writes floats as literals. The plain rule would refuse `VALUES (1e-50), (0.5)` for a `DOUBLE` column, which worked. Making such numbers a `DOUBLE` without more would round `balance + v.x`.
-`WideNumbers` makes them one only if that keeps their digits, and then refuses any mix of `DOUBLE` and exact numbers in the statement. That is coarser than tracking the values, but no subquery or function escapes it.
+`WideNumbers` makes them one only if that keeps their digits, and then refuses each mix of `DOUBLE` and exact numbers in the statement that [could round an exact one](bugs/float-values-with-nan-are-refused.md). That is coarser than tracking the values, but no subquery or function escapes it.
 
 Zeros at the end of a constant no longer cost integer digits, so `greatest(amount, 0E-30)` does not overflow. The first version dropped them whenever a type reached 38 digits, which changed the scale of `sum(x) * 1.10`. They now go only where fewer than 20 integer digits would remain.
+
+The first version overlooked that a product of decimals is rounded, so [small products became 0](bugs/small-product-becomes-zero.md).
 
 ## Parameters
 

@@ -8,6 +8,6 @@
 
 **Fix:** The planner gets a `DateWithOffset`. It is the local midnight beside an instant, and midnight in UTC beside a time that is computed from dates, which `ColumnAllocator` tracks through subqueries and aggregates. Always dropping the offset would have moved the bounds of `timestamp_column >= ?`.
 
-**Cost:** None measured. A `UNION` of both kinds of time counts as its first input.
+**Cost:** None measured. The first version [dropped the offset too early](date-parameter-loses-offset.md).
 
 **Test:** `PostgresComparisonTest.dateParameterSelectsSameRowsInEveryZone`.

@@ -20,6 +20,9 @@ write_row("large-integer", rate=[2**53 + 1])
 write_row("nanoseconds", seen_at=pyarrow.array([1769953500123456789], pyarrow.timestamp("ns")))
 write_row("nan", quantity=[float("nan")], amount=pyarrow.array([float("nan")], pyarrow.float32()), rate=[float("nan")])
 duckdb.sql("COPY (SELECT 1 AS order_id, INTERVAL 3 DAY AS note) TO 'interval.parquet'")
+duckdb.sql("COPY (SELECT 1 AS order_id, TIMESTAMP 'infinity' AS seen_at) TO 'infinite-time.parquet'")
+duckdb.sql("COPY (SELECT 1 AS order_id, TIMESTAMPTZ '-infinity' AS seen_at) TO 'negative-infinite-time.parquet'")
+duckdb.sql("COPY (SELECT 1 AS order_id, DATE 'infinity' AS note) TO 'infinite-date.parquet'")
 
 row_ids = range(3000)
 names = {"customer": [{"order_id": -1}] * len(row_ids), "order_id": row_ids, "is.gift": [True] * len(row_ids)}

@@ -33,6 +33,27 @@ def write_values_back(uri, generator):
     return cursor.fetchall()
 
 
+def write_special_values(uri, generator):
+    """Floats of every size beside NaN, and the last time of .NET and SQL Server, which must stay readable."""
+    floats = [1e-50, 5e-324, 0.25, 0.5, 1e300, math.nan, math.inf, 1.0]
+    connection = psycopg2.connect(uri)
+    connection.autocommit = True
+    cursor = connection.cursor()
+    cursor.execute("CREATE TABLE scores (k INT PRIMARY KEY, x FLOAT8, y FLOAT8)")
+    cursor.execute("INSERT INTO scores (k) VALUES (0), (1), (2)")
+    answers = []
+    for _ in range(40):
+        rows = [(key, generator.choice(floats), generator.choice(floats)) for key in range(3)]
+        update = "UPDATE scores SET x = v.x, y = v.y FROM (VALUES %s) v (k, x, y) WHERE scores.k = v.k"
+        psycopg2.extras.execute_values(cursor, update, rows)
+        cursor.execute("SELECT * FROM scores ORDER BY k")
+        answers.append(repr(cursor.fetchall()))
+    cursor.execute("SET timezone = 'UTC'")
+    # PostgreSQL itself rounds seven digits into year 10000, so it gets six.
+    cursor.execute("SELECT %s::TIMESTAMPTZ", [f"9999-12-31 23:59:59.{'9' * (7 if uri == node_uri else 6)}+00"])
+    return [*answers, cursor.fetchall()]
+
+
 def run_prepared_queries(uri, generator):
     answers = []
     with psycopg.connect(uri, prepare_threshold=0) as connection:
@@ -81,7 +102,14 @@ def declare_unused_parameters(uri, generator):
 
 
 node_uri, reference_uri, seed = sys.argv[1:]
-for scenario in write_values_back, run_prepared_queries, bind_both_formats, bind_intervals, declare_unused_parameters:
+for scenario in (
+    write_values_back,
+    write_special_values,
+    run_prepared_queries,
+    bind_both_formats,
+    bind_intervals,
+    declare_unused_parameters,
+):
     actual_answers, expected_answers = (scenario(uri, random.Random(seed)) for uri in (node_uri, reference_uri))
     for actual, expected in zip(actual_answers, expected_answers, strict=True):
         assert actual == expected, f"{scenario.__name__}: {expected=} {actual=}"

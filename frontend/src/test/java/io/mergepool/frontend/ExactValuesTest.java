@@ -32,6 +32,18 @@ class ExactValuesTest {
     @CsvSource(delimiterString = "=>", quoteCharacter = '"', textBlock = """
             SELECT 7e0 / 2, 25e-1, round(25e-1), 1e2::VARCHAR => 3.5|2.5|3|100
             SELECT 1e300, -1e-300, abs(1e-300), 1e-20 * 1e-20, 1e30 * 1e30 => 1.0E300|-1.0E-300|1.0E-300|1.0E-40|1.0E60
+            SELECT amount * 1e-20, amount * 1e-12 * 1e-9 FROM t WHERE id = 1 => 1.2345678901234568E-21|1.234567890123457E-22
+            SELECT id * 1e30 * 1e30, 1.5e-20 * id * 2.5e-20, id * 6.62607015e-34, 1e-300 / 4 FROM t WHERE id = 1 => 1.0E60|3.75E-40|6.62607015E-34|2.5E-301
+            SELECT id * 1::DOUBLE / 0, 1e-300, x < 1e-2 FROM t WHERE id = 1 => Infinity|1.0E-300|false
+            SELECT (amount * amount * 1e0)::DOUBLE, ceil(amount * 1.5e-7), round(amount * 1.5e-7, 2) FROM t WHERE id = 2 => 1.5129E-32|1|0.00
+            SELECT (whole * 1.1e0 * 3)::DOUBLE FROM t WHERE id IN (1, 4) ORDER BY id => 3.3;2.97E38
+            SELECT amount * amount FROM t WHERE id = 2 => 0E-20
+            SELECT a, b + 1 FROM (VALUES (1e-50, 0.5), (0.25, 'NaN'::DOUBLE), (5e-324, 1)) v (a, b) ORDER BY a => 4.9E-324|2.0;1.0E-50|1.5;0.25|NaN
+            SELECT x * CASE id WHEN 1 THEN 1e-50 ELSE 1 END, x * 2, x + id, x * whole FROM t WHERE id = 1 => 2.0E-51|0.4|1.2|0.2
+            SELECT TIMESTAMP '9999-12-31 23:59:59.9999999' => 9999-12-31T23:59:59.999999
+            SELECT round(var_pop(9007199254740992 + id), 9), stddev(9007199254740992 + id) FROM t WHERE id < 4 => 0.666666667|1.0
+            SELECT var_pop(x) FROM (VALUES (9223372036854775807), (-9223372036854775807)) v (x) => 8.507059173023462E37
+            SELECT var_samp(9007199254740992 + id) OVER (ORDER BY id ROWS 1 PRECEDING) FROM t ORDER BY id => null;0.5;0.5;0.5
             SELECT x * 1e300, x > 1e-300, amount > 1e-300 FROM t WHERE id = 1 => 2.0E299|true|true
             SELECT x FROM (VALUES (1e-30), (1e20), (NULL)) v (x) WHERE x > 0 ORDER BY x => 1.0E-30;1.0E20
             SELECT greatest(amount, 0E-30), amount * 1.000000000000000000 FROM t WHERE id = 3 => 5000000000000000000.000000000000000000|5000000000000000000.000000000000000000
@@ -64,6 +76,9 @@ class ExactValuesTest {
     @ParameterizedTest
     @CsvSource(delimiterString = "=>", textBlock = """
             SELECT 1e0 / 0 => by zero
+            SELECT amount * v.x FROM t, (VALUES (1.5e-7)) v (x) WHERE id = 2 => fewer than 9 significant digits
+            SELECT whole % 1e-300 FROM t => limit of 38 digits
+            UPDATE t SET amount = amount * 1e-300 => limit of 38 digits
             SELECT greatest(amount, 1e-300) FROM t => limit of 38 digits
             SELECT greatest(amount, abs(1e-300)) FROM t => limit of 38 digits
             SELECT amount + v.x FROM t, (VALUES (1e-30), (1e20)) v (x) => limit of 38 digits

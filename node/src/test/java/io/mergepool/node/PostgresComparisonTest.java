@@ -55,7 +55,7 @@ final class PostgresComparisonTest {
 
     /** The errors of docs/expressions.md for results that PostgreSQL computes with more than 38 digits. */
     private static final Pattern DIGIT_LIMIT_ERROR = Pattern.compile(
-            "Type DECIMAL\\(38, \\d+\\) cannot hold|integer digits of DECIMAL\\(38|fewer than 9 significant|more than the (18|limit of 38) digits");
+            "Type DECIMAL\\(38, \\d+\\) cannot hold|integer digits of DECIMAL\\(38|fewer than 9 significant|more than the 18 digits|The number \\S+ has more than the limit of 38 digits");
 
     private static final List<AutoCloseable> RESOURCES = new ArrayList<>();
     private static Connection node;
@@ -167,6 +167,37 @@ final class PostgresComparisonTest {
             compareAnswers(sql, actual, expected);
         }
         assertThat(refusalCount).isLessThan(comparisonCount / 5);
+    }
+
+    /** A product keeps 9 significant digits. Only a DECIMAL result may be refused instead. */
+    @ParameterizedTest
+    @ValueSource(strings = {"%s", "CAST(%s AS FLOAT8)"})
+    void productWithExponentKeepsSignificantDigits(String use) {
+        for (int index = 0; index < 1000; index++) {
+            String product = generator
+                    .selectOne(List.of("%s * %s", "%s * %s * %s", "%2$s * %1$s * %3$s", "%s * (SELECT %s)"))
+                    .formatted(
+                            generator.selectOne(List.of("i", "l", "n", "p")),
+                            createSmallLiteral(),
+                            createSmallLiteral());
+            String sql = selectFromRow(use.formatted(product));
+            Answer actual = runQuery(node, sql);
+            Answer expected = runQuery(reference, sql);
+            boolean isClose = actual.error() == null
+                    && actual.values().getFirst() instanceof BigDecimal value
+                    && expected.values().getFirst() instanceof BigDecimal exact
+                    && value.subtract(exact).abs().compareTo(exact.abs().movePointLeft(8)) <= 0;
+            if (!use.equals("%s")) {
+                assertThat(actual.error()).as(sql).isNull();
+            }
+            compareAnswers(sql, isClose ? expected : actual, expected);
+        }
+        assertThat(refusalCount).isLessThan(comparisonCount / 4);
+    }
+
+    private String createSmallLiteral() {
+        return "%d.%de-%d"
+                .formatted(1 + generator.createIndex(9), generator.createIndex(100), generator.createIndex(45));
     }
 
     private static boolean isRoundedQuotient(Answer actual, Answer expected) {
@@ -302,11 +333,31 @@ final class PostgresComparisonTest {
                 "d + INTERVAL '1 day' IN (?, '2000-01-01')",
                 "? IN (SELECT d + INTERVAL '1 day' FROM dues u WHERE u.k = dues.k)",
                 "k IN (SELECT k FROM (SELECT k, max(date_trunc('month', d)) AS m FROM dues GROUP BY k) u WHERE m = ?)",
-                "(SELECT u.d + INTERVAL '1 day' FROM dues u WHERE u.k = dues.k) = ?")) {
+                "(SELECT u.d + INTERVAL '1 day' FROM dues u WHERE u.k = dues.k) = ?",
+                "k IN (SELECT k FROM (SELECT k, d AS u FROM dues WHERE k = 1 UNION SELECT k, t FROM dues WHERE k > 1) z WHERE u >= ?)",
+                "k IN (SELECT k FROM (VALUES (1, DATE '2024-02-01'), (2, TIMESTAMPTZ '2024-03-01 02:00+00'), (3, '2024-02-29 23:30+00')) v (k, u) WHERE u >= ?)",
+                "t >= coalesce(?, TIMESTAMPTZ '2000-01-01 00:00+00')",
+                "d >= coalesce(?, TIMESTAMPTZ '2000-01-01 00:00+00')",
+                "t >= greatest(?, current_date - INTERVAL '100 years')",
+                "d = greatest(?, current_date - INTERVAL '100 years')",
+                "t >= coalesce(?, d + INTERVAL '1 day')",
+                "d = coalesce(?, d + INTERVAL '1 day')",
+                "t >= CASE WHEN k > 0 THEN ? ELSE TIMESTAMPTZ '2000-01-01 00:00+00' END",
+                "t >= CAST(? AS TIMESTAMP)",
+                "d = CAST(? AS TIMESTAMP)",
+                "d IN (CAST(? AS TIMESTAMP), '2000-01-01')",
+                "d = CAST(coalesce(?, d + INTERVAL '1 day') AS DATE)",
+                "coalesce(d, t) = ?",
+                "CASE WHEN k = 4 THEN d ELSE t END >= ?",
+                "? > TIMESTAMPTZ '2024-03-01 00:00+00'",
+                "? = DATE '2024-02-29' + INTERVAL '1 day'")) {
             compareDateConditions(zone, condition, condition);
         }
         compareDateConditions(zone, "t < ? + INTERVAL '1 day'", "t < ?::date + INTERVAL '1 day'");
         compareDateConditions(zone, "d < ? + INTERVAL '1 day'", "d < ?::date + INTERVAL '1 day'");
+        compareDateConditions(zone, "t < timestampadd(DAY, 1, ?)", "t < ?::date + INTERVAL '1 day'");
+        compareDateConditions(zone, "d = timestampadd(DAY, 1, ?)", "d = ?::date + INTERVAL '1 day'");
+        compareDateConditions(zone, "timestampdiff(HOUR, ?, t) > 1", "t >= ?::date + INTERVAL '2 hours'");
         compareDateConditions(zone, "date_diff('day', d, ?) = 0", "d = ?");
     }
 

@@ -367,6 +367,23 @@ final class PostgresProtocolTest {
     }
 
     @Test
+    void refusesCopyDataThatItWouldChange() throws Exception {
+        CopyManager copies = client.unwrap(PGConnection.class).getCopyAPI();
+        for (String data : List.of("1\ta\n2\tb\r3\tc\n", "1\ta\r2\tb\n", "1\ta\r2\tb\r\n", "1\ta\r\n2\tb\r3\tc")) {
+            for (int chunkLength : List.of(1, 100)) {
+                assertState(
+                        "22P04", () -> copies.copyIn("COPY u (k, s) FROM STDIN", new StringReader(data), chunkLength));
+            }
+        }
+        assertState("22P02", () -> copies.copyIn("COPY u (k, s) FROM STDIN", new StringReader("1.5\ta\n")));
+        assertThat(runSql(client, "SELECT count(*) FROM u")).isEqualTo("0");
+
+        copies.copyIn("COPY u (k, s) FROM STDIN", new StringReader("1.0\ta\r2\tb\r"));
+        copies.copyIn("COPY u (k, s) FROM STDIN", new StringReader("3\tc\r\n4\td\n"));
+        assertThat(runSql(client, "SELECT k, s FROM u ORDER BY k")).isEqualTo("1|a;2|b;3|c;4|d");
+    }
+
+    @Test
     void cancelsQuery() throws Exception {
         runSql(
                 client,

@@ -634,6 +634,9 @@ class FileStagerTest {
                         "latin-1", "row 1: cannot read the Parquet data: the value in column note is not UTF-8",
                         "short-chunk", "the row counts in its footer disagree",
                         "interval", "has a type without a text form",
+                        "infinite-time", "column seen_at is an infinite date or timestamp",
+                        "negative-infinite-time", "column seen_at is an infinite date or timestamp",
+                        "infinite-date", "column note is an infinite date or timestamp",
                         "large-integer", "Column rate cannot hold 9007199254740993",
                         "nanoseconds", "has digits beyond microseconds")
                 .forEach((name, expectedMessage) -> assertThatThrownBy(

@@ -61,8 +61,20 @@ final class ForeignColumnReader implements AutoCloseable {
                 value instanceof Integer number
                         ? (Object) Integer.toUnsignedLong(number)
                         : new BigDecimal(Long.toUnsignedString((Long) value));
+            case LogicalType.TimestampType _
+            when value instanceof Long count && (count == Long.MAX_VALUE || count <= -Long.MAX_VALUE) ->
+                throw createInfinityError();
+            case LogicalType.DateType _
+            when value instanceof Integer day && (day == Integer.MAX_VALUE || day <= -Integer.MAX_VALUE) ->
+                throw createInfinityError();
             default -> LogicalTypeConverter.convert(value, field.type(), field.logicalType());
         };
+    }
+
+    /** DuckDB writes an infinite date or timestamp as the largest value of its physical type, or the negation of that. */
+    private IllegalStateException createInfinityError() {
+        return new IllegalStateException(
+                "the value in column %s is an infinite date or timestamp".formatted(field.name()));
     }
 
     /** Hardwood's own conversion replaces invalid bytes. */

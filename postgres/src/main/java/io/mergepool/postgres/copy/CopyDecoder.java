@@ -34,6 +34,8 @@ public final class CopyDecoder {
     private boolean hasEscapes;
     private boolean isFirstField = true;
     private boolean isAfterCarriageReturn;
+    private boolean hasBareCarriageReturn;
+    private boolean hasLineFeed;
     private boolean isInHeader;
     private boolean hasEndMarker;
 
@@ -59,6 +61,7 @@ public final class CopyDecoder {
                 isEscaped = true;
                 hasEscapes = true;
             } else if (character == delimiter || character == '\n' || character == '\r') {
+                hasLineFeed |= character == '\n';
                 if (character != '\n' || !isAfterCarriageReturn || index > start || partialField.getSize() > 0) {
                     finishField(chunk, start, index, character != delimiter);
                 }
@@ -76,6 +79,7 @@ public final class CopyDecoder {
         if (partialField.getSize() > 0 || !isFirstField) {
             finishField(partialField.getData(), 0, 0, true);
         }
+        checkLineEnds();
     }
 
     private void retainBytes(byte[] chunk, int start, int end) {
@@ -86,7 +90,19 @@ public final class CopyDecoder {
         partialField.writeBytes(chunk, start, end - start);
     }
 
+    /** In data with line feeds, a carriage return without one is part of a value that lacks its quotes or escape. */
+    private void checkLineEnds() {
+        if (hasBareCarriageReturn && hasLineFeed) {
+            throw SqlState.BAD_COPY_FILE_FORMAT.createError(
+                    "The COPY data has line feeds and a bare carriage return; quote that value in CSV, or write \\r in text");
+        }
+    }
+
     private void finishField(byte[] chunk, int start, int end, boolean endsLine) {
+        if (isAfterCarriageReturn) {
+            hasBareCarriageReturn = true;
+            checkLineEnds();
+        }
         if (partialField.getSize() == 0) {
             emitField(chunk, start, end, endsLine);
         } else {

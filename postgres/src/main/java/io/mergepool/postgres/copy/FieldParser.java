@@ -1,6 +1,7 @@
 package io.mergepool.postgres.copy;
 
 import com.google.common.math.LongMath;
+import io.mergepool.common.ErrorReason;
 import io.mergepool.format.Column;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.vector.ColumnBuilder;
@@ -8,6 +9,7 @@ import io.mergepool.format.vector.Values;
 import io.mergepool.postgres.wire.TextValues;
 import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.value.Casts;
+import io.mergepool.query.value.SqlErrors;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.concurrent.TimeUnit;
@@ -21,7 +23,7 @@ final class FieldParser {
 
     private FieldParser() {}
 
-    /** Appends the value that INSERT would assign to {@code column} for the text in {@code bytes}. */
+    /** Appends the value that INSERT would assign to {@code column} for the text in {@code bytes}, but rounds no integer. */
     static void appendField(ColumnBuilder builder, Column column, byte[] bytes, int start, int end) {
         ColumnType type = column.type();
         if (type.kind() == TypeKind.VARCHAR) {
@@ -43,6 +45,12 @@ final class FieldParser {
             return;
         }
         String text = TextValues.decodeText(bytes, start, end);
+        if ((type.kind() == TypeKind.INT || type.kind() == TypeKind.BIGINT)
+                && Casts.parseExactNumber(text, type).stripTrailingZeros().scale() > 0) {
+            throw SqlErrors.createInvalidArgument(
+                    ErrorReason.INVALID_TEXT,
+                    "Type %s cannot hold the fraction of %s".formatted(type, SqlErrors.quoteValue(text)));
+        }
         builder.appendScalar(Values.toScalar(
                 type, column.refusesRounding() ? Casts.castExactly(text, type) : Casts.castValue(text, type)));
     }

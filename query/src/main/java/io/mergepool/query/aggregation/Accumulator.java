@@ -25,7 +25,8 @@ public abstract class Accumulator {
                 argumentType.isBytes()
                         ? new BytesExtremeAccumulator(call, reserveBytes)
                         : new LongExtremeAccumulator(call, reserveBytes);
-            case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP -> new VarianceAccumulator(call.kind(), reserveBytes);
+            case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP ->
+                new VarianceAccumulator(call.kind(), argumentType, reserveBytes);
             case PERCENTILE_CONT, PERCENTILE_DISC, PERCENTILE_DISC_DESCENDING ->
                 new PercentileAccumulator(call, argumentType, reserveBytes);
         };

@@ -29,9 +29,12 @@ final class ExactArithmeticKernel extends CallKernel {
 
     ExactArithmeticKernel(Expression.Call call, VectorCompiler compiler) {
         super(call, compiler);
-        checksDigits =
-                call.function() == ScalarFunction.CHECKED_DIVIDE || call.function() == ScalarFunction.STICKY_DIVIDE;
-        function = checksDigits ? ScalarFunction.DIVIDE : call.function();
+        function = switch (call.function()) {
+            case CHECKED_DIVIDE, STICKY_DIVIDE -> ScalarFunction.DIVIDE;
+            case CHECKED_MULTIPLY, STICKY_MULTIPLY -> ScalarFunction.MULTIPLY;
+            default -> call.function();
+        };
+        checksDigits = function != call.function();
         maxValue = getMaxValue(call.type());
         leftBuffers = compiler.createBuffers();
         rightBuffers = compiler.createBuffers();
@@ -96,29 +99,25 @@ final class ExactArithmeticKernel extends CallKernel {
         int rightScale = call.arguments().getLast().type().scale();
         RoundingMode mode = RoundingMode.HALF_UP;
         Int128 result = new Int128();
+        Int128 minResult = new Int128()
+                .loadValue(
+                        new LongVector(new long[] {findPowerOfTen(NumericFunctions.MIN_SIGNIFICANT_DIGITS - 1)}, null),
+                        0);
         if (function == ScalarFunction.MULTIPLY && right instanceof LongVector factors) {
-            return tryComputeDecimals(
-                    nulls,
-                    count,
-                    index -> result.loadValue(left, index)
-                            .multiplyBy(factors.values()[index])
-                            .shiftDigits(missingScale - rightScale, mode));
+            return tryComputeDecimals(nulls, count, index -> {
+                result.loadValue(left, index).multiplyBy(factors.values()[index]);
+                boolean needsCheck = checksDigits && missingScale < rightScale && !isZero(result);
+                result.shiftDigits(missingScale - rightScale, mode);
+                return needsCheck ? requireMagnitude(result, minResult) : result;
+            });
         }
         if (function == ScalarFunction.DIVIDE
                 && right instanceof LongVector divisors
                 && missingScale + rightScale >= 0) {
-            Int128 minQuotient = new Int128()
-                    .loadValue(
-                            new LongVector(
-                                    new long[] {findPowerOfTen(NumericFunctions.MIN_SIGNIFICANT_DIGITS - 1)}, null),
-                            0);
             return tryComputeDecimals(nulls, count, index -> {
-                boolean isDividendZero = result.loadValue(left, index).getLowWord() == 0 && result.getHighWord() == 0;
+                boolean needsCheck = !isZero(result.loadValue(left, index)) && checksDigits;
                 result.shiftDigits(missingScale + rightScale, mode).divideBy(divisors.values()[index], mode);
-                if (checksDigits && !isDividendZero && result.hasMagnitudeBelow(minQuotient)) {
-                    throw new ArithmeticException("The quotient must be checked for lost digits");
-                }
-                return result;
+                return needsCheck ? requireMagnitude(result, minResult) : result;
             });
         }
         if ((function == ScalarFunction.ADD || function == ScalarFunction.SUBTRACT)
@@ -134,6 +133,17 @@ final class ExactArithmeticKernel extends CallKernel {
                             .addValue(addend.loadValue(right, index).multiplyBy(addendFactor)));
         }
         return null;
+    }
+
+    private static boolean isZero(Int128 value) {
+        return value.getLowWord() == 0 && value.getHighWord() == 0;
+    }
+
+    private static Int128 requireMagnitude(Int128 result, Int128 minResult) {
+        if (result.hasMagnitudeBelow(minResult)) {
+            throw new ArithmeticException("The result must be checked for lost digits");
+        }
+        return result;
     }
 
     /** Succeeds if the magnitudes of the operands exclude an overflow. */

@@ -102,7 +102,15 @@ public final class VectorCompiler {
             case RAISE_IF -> new RaiseKernel(call, this);
             case CASE, COALESCE -> new ConditionalKernel(call, this);
             case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> new ComparisonKernel(call, this);
-            case ADD, SUBTRACT, MULTIPLY, DIVIDE, CHECKED_DIVIDE, STICKY_DIVIDE, REMAINDER ->
+            case ADD,
+                    SUBTRACT,
+                    MULTIPLY,
+                    CHECKED_MULTIPLY,
+                    STICKY_MULTIPLY,
+                    DIVIDE,
+                    CHECKED_DIVIDE,
+                    STICKY_DIVIDE,
+                    REMAINDER ->
                 call.type().kind() == TypeKind.DOUBLE
                         ? new DoubleArithmeticKernel(call, this)
                         : new ExactArithmeticKernel(call, this);

@@ -11,11 +11,13 @@ import io.mergepool.query.value.SqlValues;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.util.Objects;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Arithmetic on values that are not NULL. A result outside its type, and exact division by zero, are errors. */
 public final class NumericFunctions {
-    /** The significant digits that a rounded CHECKED_DIVIDE or CHECKED_CAST must keep. */
+    /** The significant digits that a rounded CHECKED_DIVIDE, CHECKED_MULTIPLY or CHECKED_CAST must keep. */
     public static final int MIN_SIGNIFICANT_DIGITS = 9;
 
     private static final int MAX_ROUNDING_DIGITS = 400;
@@ -72,6 +74,10 @@ public final class NumericFunctions {
         return rounded.precision() < MIN_SIGNIFICANT_DIGITS && rounded.doubleValue() != value;
     }
 
+    private static boolean hasLostDigits(BigDecimal rounded, BigDecimal value) {
+        return rounded.precision() < MIN_SIGNIFICANT_DIGITS && rounded.compareTo(value) != 0;
+    }
+
     static BigDecimal computeStickyQuotient(Object dividend, Object divisor, ColumnType type) {
         BigDecimal quotient = computeQuotient(dividend, divisor, type);
         return hasLostDigits(quotient, dividend, divisor)
@@ -109,6 +115,34 @@ public final class NumericFunctions {
                                     type));
         }
         return quotient;
+    }
+
+    static BigDecimal computeCheckedProduct(Object left, Object right, ColumnType type) {
+        BigDecimal product = SqlValues.toDecimal(left).multiply(SqlValues.toDecimal(right));
+        BigDecimal rounded = (BigDecimal) Casts.castValue(product, type);
+        if (hasLostDigits(rounded, product)) {
+            throw createInvalidArgument(
+                    "The product of %s and %s has fewer than %d significant digits as %s; round it, or cast it to DOUBLE"
+                            .formatted(
+                                    Casts.formatValue(left), Casts.formatValue(right), MIN_SIGNIFICANT_DIGITS, type));
+        }
+        return rounded;
+    }
+
+    static BigDecimal computeStickyProduct(Object left, Object right, ColumnType type) {
+        BigDecimal product = SqlValues.toDecimal(left).multiply(SqlValues.toDecimal(right));
+        BigDecimal rounded = (BigDecimal) Casts.castValue(product, type);
+        return hasLostDigits(rounded, product)
+                ? roundWithStickyDigit(mode -> product.setScale(type.scale(), mode))
+                : rounded;
+    }
+
+    static Object computeProductAsDouble(@Nullable Object[] factors) {
+        BigDecimal product = BigDecimal.ONE;
+        for (Object factor : factors) {
+            product = product.multiply(SqlValues.toDecimal(Objects.requireNonNull(factor)));
+        }
+        return Casts.castValue(product, ColumnType.DOUBLE);
     }
 
     static BigDecimal castWithoutRounding(Object value, ColumnType type) {

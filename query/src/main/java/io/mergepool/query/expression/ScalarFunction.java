@@ -67,6 +67,11 @@ public enum ScalarFunction {
     CHECKED_DIVIDE,
     /** CHECKED_DIVIDE, but rounds as {@link #STICKY_CAST} does instead of failing for lost digits. */
     STICKY_DIVIDE,
+    /** MULTIPLY of DECIMALs, with the check of {@link #CHECKED_DIVIDE}, or with the rounding of {@link #STICKY_DIVIDE}. */
+    CHECKED_MULTIPLY,
+    STICKY_MULTIPLY,
+    /** The DOUBLE nearest to the exact product of two or more DECIMALs. */
+    PRODUCT_TO_DOUBLE,
     NEGATE,
     ABS,
     SIGN,

@@ -108,6 +108,9 @@ public final class ScalarFunctions {
             case ADD, SUBTRACT, MULTIPLY, DIVIDE, REMAINDER ->
                 NumericFunctions.computeArithmetic(function, first, second, type);
             case CHECKED_DIVIDE -> NumericFunctions.computeCheckedQuotient(first, second, type);
+            case CHECKED_MULTIPLY -> NumericFunctions.computeCheckedProduct(first, second, type);
+            case PRODUCT_TO_DOUBLE -> NumericFunctions.computeProductAsDouble(arguments);
+            case STICKY_MULTIPLY -> NumericFunctions.computeStickyProduct(first, second, type);
             case STICKY_DIVIDE -> NumericFunctions.computeStickyQuotient(first, second, type);
             case NEGATE -> NumericFunctions.negateNumber(first, type);
             case ABS -> NumericFunctions.computeAbsoluteValue(first, type);

@@ -62,6 +62,8 @@ public final class Casts {
 
     private static final double MAX_EXACT_DOUBLE_INTEGER = 0x1p53;
 
+    private static final Instant START_OF_YEAR_10000 = Instant.parse("+10000-01-01T00:00:00Z");
+
     private Casts() {}
 
     /**
@@ -259,10 +261,15 @@ public final class Casts {
     }
 
     private static Instant castToTimestamp(Object value, ColumnType type) {
-        Instant time = value instanceof Temporal ? SqlValues.toInstant(value) : parseTimestamp(value, type);
+        if (value instanceof Temporal) {
+            return SqlValues.toInstant(value).truncatedTo(ChronoUnit.MICROS);
+        }
+        Instant time = parseTimestamp(value, type);
         // PostgreSQL rounds the fraction of a second as a double, half to even.
-        return time.truncatedTo(ChronoUnit.SECONDS)
+        Instant rounded = time.truncatedTo(ChronoUnit.SECONDS)
                 .plus((long) Math.rint(time.getNano() / 1e9 * 1e6), ChronoUnit.MICROS);
+        // The last time of year 9999 is a common end marker, and many clients cannot read year 10000.
+        return rounded.equals(START_OF_YEAR_10000) ? time.truncatedTo(ChronoUnit.MICROS) : rounded;
     }
 
     /** Keeps nanoseconds. */

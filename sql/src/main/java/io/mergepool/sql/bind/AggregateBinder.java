@@ -82,7 +82,7 @@ final class AggregateBinder {
         ColumnType type = switch (kind) {
             case COUNT -> ColumnType.BIGINT;
             case SUM -> TypeRules.getSumType(argument.type());
-            case AVG -> ColumnType.DOUBLE;
+            case AVG, VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP -> ColumnType.DOUBLE;
             default -> argument.type();
         };
         boolean isDistinct =
@@ -103,6 +103,10 @@ final class AggregateBinder {
                         operand instanceof Operand.Row row ? encodeRow(row) : coercions.resolveOperand(operand);
                     case MIN, MAX, PERCENTILE_DISC -> coercions.resolveOperand(operand);
                     case SUM, AVG -> coercions.requireNumber(operand, name);
+                    case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP ->
+                        ColumnType.BIGINT.equals(operand.findType())
+                                ? coercions.resolveOperand(operand)
+                                : coercions.coerceTo(operand, ColumnType.DOUBLE, name);
                     default -> coercions.coerceTo(operand, ColumnType.DOUBLE, name);
                 };
         };

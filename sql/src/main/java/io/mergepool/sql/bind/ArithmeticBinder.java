@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the arithmetic operators on numbers, dates, timestamps and intervals. */
@@ -81,13 +82,30 @@ final class ArithmeticBinder {
         if (product != null) {
             return new Operand.Untyped(product, Operand.NO_PARAMETER);
         }
+        boolean checksProduct = operation == ScalarFunction.MULTIPLY && context.statement.hasExponentLiteral();
+        List<Operand> operands = checksProduct ? WideNumbers.regroupFactors(left, right) : List.of(left, right);
         List<Expression> sides = coercions.resolveTogether(
-                List.of(left, right),
-                ColumnType.DOUBLE,
-                isAdditive ? Coercions.Usage.TERM : Coercions.Usage.FACTOR,
-                DESCRIPTION);
-        return Operand.of(createArithmetic(
-                operation, coercions.requireNumber(Operand.of(sides.getFirst()), DESCRIPTION), sides.getLast()));
+                operands, ColumnType.DOUBLE, isAdditive ? Coercions.Usage.TERM : Coercions.Usage.FACTOR, DESCRIPTION);
+        if (operation == ScalarFunction.REMAINDER) {
+            coercions.checkNotMixed(sides);
+        }
+        Expression first = coercions.requireNumber(Operand.of(sides.getFirst()), DESCRIPTION);
+        return Operand.of(
+                checksProduct
+                        ? createCheckedProduct(first, sides.getLast())
+                        : createArithmetic(operation, first, sides.getLast()));
+    }
+
+    /** Returns a product that is checked if the limit of 38 digits can affect it, so that a cast to DOUBLE can avoid that limit. */
+    private static Expression createCheckedProduct(Expression left, Expression right) {
+        Expression product = createArithmetic(ScalarFunction.MULTIPLY, left, right);
+        ColumnType type = product.type();
+        boolean hasCheckedFactor = Stream.of(left, right)
+                .anyMatch(factor -> !Calls.findArguments(factor, ScalarFunction.CHECKED_MULTIPLY)
+                        .isEmpty());
+        return type.kind() == TypeKind.DECIMAL && (hasCheckedFactor || type.precision() == ColumnType.MAX_PRECISION)
+                ? Calls.createCall(ScalarFunction.CHECKED_MULTIPLY, type, toDecimal(left), toDecimal(right))
+                : product;
     }
 
     /** Returns the unbound parameter that stands for the result, if the other operand is one too or is an integer constant. */
@@ -120,7 +138,9 @@ final class ArithmeticBinder {
         }
         return Calls.createCall(
                 operation == ScalarFunction.DIVIDE ? ScalarFunction.CHECKED_DIVIDE : operation,
-                TypeRules.getDecimalResultType(operation, left, right),
+                operation == ScalarFunction.MULTIPLY
+                        ? TypeRules.getProductType(left, right)
+                        : TypeRules.getDecimalResultType(operation, left, right),
                 toDecimal(left),
                 toDecimal(right));
     }
@@ -179,7 +199,7 @@ final class ArithmeticBinder {
 
     /** Resolves a {@link DateWithOffset} that is combined with {@code time}. */
     private Expression resolveDate(Operand date, Expression time) {
-        return coercions.castTo(coercions.dropOffsetBeside(date, List.of(time)), ColumnType.TIMESTAMP);
+        return coercions.castTo(coercions.dates.dropOffsetBeside(date, List.of(time)), ColumnType.TIMESTAMP);
     }
 
     private static boolean isTime(Operand operand) {

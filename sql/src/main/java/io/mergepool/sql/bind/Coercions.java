@@ -2,7 +2,6 @@ package io.mergepool.sql.bind;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
-import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.Column;
@@ -23,19 +22,24 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Converts operands to typed expressions, and records the type to announce for each parameter that it meets. */
 final class Coercions {
-    private static final int DOUBLE_DIGITS = 15;
+    static final int DOUBLE_DIGITS = 15;
+
+    private static final Pattern TIME_WITH_ZONE = Pattern.compile(":[\\d.]+ ?[-+a-zA-Z]");
 
     private final Map<Integer, ColumnType> parameterTypes = new HashMap<>();
     private final Map<Integer, Integer> leftIndexesByRightIndex = new HashMap<>();
     private final WideNumbers wideNumbers = new WideNumbers();
     private final ColumnAllocator allocator;
+    final DateParameters dates;
 
     Coercions(ColumnAllocator allocator) {
         this.allocator = allocator;
+        this.dates = new DateParameters(allocator);
     }
 
     /** How an untyped operand relates to the type beside it. */
@@ -53,6 +57,7 @@ final class Coercions {
     /** Starts binding the statement for one row of parameters. */
     void startExecution() {
         wideNumbers.forgetConversions();
+        dates.forgetDates();
     }
 
     /** Stock drivers convert a value to this type without any check, so it is the one that loses least. */
@@ -97,21 +102,24 @@ final class Coercions {
         return switch (operand) {
             case Operand.Typed typed -> typed.expression();
             case Operand.Untyped(DateWithOffset date, int _, boolean _) ->
-                type.equals(ColumnType.TIMESTAMP) ? date.toLocalTime() : date.toUtcTime();
+                type.equals(ColumnType.TIMESTAMP) ? dates.createLocalTime(date) : date.toUtcTime();
             case Operand.Untyped(BigDecimal number, int _, boolean _)
             when type.kind() == TypeKind.VARCHAR -> wideNumbers.convertNumber(number);
+            case Operand.Untyped(BigDecimal number, int parameterIndex, boolean _)
+            when parameterIndex == Operand.NO_PARAMETER && usage == Usage.FACTOR && Casts.isExactNumeric(type) ->
+                wideNumbers.convertNumber(number);
             case Operand.Untyped untyped
             when untyped.isDeclaredFloat() && untyped.value() == null ->
                 Casts.isExactNumeric(type) ? TypeRules.NULL_DECIMAL : new Constant(null, ColumnType.DOUBLE);
             case Operand.Untyped untyped
-            when untyped.parameterIndex() == Operand.NO_PARAMETER -> readValue(untyped.value(), type, usage);
+            when untyped.parameterIndex() == Operand.NO_PARAMETER -> readOperand(untyped, type, usage);
             case Operand.Untyped parameter -> {
                 parameterTypes.putIfAbsent(parameter.parameterIndex(), widenParameterType(type, usage));
                 try {
                     if (!parameter.isDeclaredFloat()) {
                         checkNotRoundedInteger(parameter.value(), type, usage);
                     }
-                    yield readValue(parameter.value(), type, usage);
+                    yield readOperand(parameter, type, usage);
                 } catch (MergepoolException error) {
                     throw SqlErrors.addLocation("Parameter " + (parameter.parameterIndex() + 1), error);
                 }
@@ -121,6 +129,17 @@ final class Coercions {
                         "An INTERVAL is not a value; add it to a date, compare it, or use extract(EPOCH FROM ...) or date_diff");
             case Operand.Row _ -> throw createInvalidArgument("A row of values can only be compared with another row");
         };
+    }
+
+    private Constant readOperand(Operand.Untyped operand, ColumnType type, Usage usage) {
+        Constant constant = readValue(operand.value(), type, usage);
+        if (type.kind() == TypeKind.TIMESTAMP
+                && operand.value() instanceof String text
+                && allocator.isZoneless(constant)
+                && TIME_WITH_ZONE.matcher(text).find()) {
+            allocator.recordInstant(constant);
+        }
+        return constant;
     }
 
     private static Constant readValue(@Nullable Object value, ColumnType type, Usage usage) {
@@ -192,14 +211,6 @@ final class Coercions {
         return TypeRules.createLiteral(SqlValues.isOversized(decimal) ? number : decimal);
     }
 
-    /** Returns a {@link DateWithOffset} without its offset if none of {@code others} is an instant, and else {@code operand}. */
-    Operand dropOffsetBeside(Operand operand, List<Expression> others) {
-        return operand instanceof Operand.Untyped(DateWithOffset date, int _, boolean _)
-                        && others.stream().allMatch(allocator::isZoneless)
-                ? Operand.of(date.toUtcTime())
-                : operand;
-    }
-
     /** Resolves each untyped operand by the common type of the others, or by {@code defaultType} if all are untyped. */
     List<Expression> resolveTogether(List<Operand> operands, ColumnType defaultType, Usage usage, String description) {
         List<Expression> expressions = new ArrayList<>(operands.size());
@@ -220,13 +231,31 @@ final class Coercions {
             List<Expression> typedExpressions = expressions;
             expressions = new ArrayList<>(operands.size());
             for (Operand operand : operands) {
-                expressions.add(resolveOperand(dropOffsetBeside(operand, typedExpressions), type, usage));
+                boolean keepsOffset = usage != Usage.COMPARISON || operand instanceof Operand.Typed;
+                expressions.add(resolveOperand(
+                        keepsOffset ? operand : dates.dropOffsetBeside(operand, typedExpressions), type, usage));
             }
         }
-        if (usage != Usage.COMPARISON || expressions.stream().noneMatch(WideNumbers::isHeldByDouble)) {
-            wideNumbers.checkNotMixed(Lists.transform(expressions, Expression::type));
+        if (usage == Usage.COMPARISON && Casts.isTemporal(expressions.getFirst().type())) {
+            List<Expression> times = expressions;
+            expressions = times.stream()
+                    .map(time -> resolveOperand(dates.dropOffsetBeside(Operand.of(time), times)))
+                    .toList();
+        }
+        if (usage != Usage.FACTOR) {
+            checkNotMixed(expressions);
         }
         return expressions;
+    }
+
+    /** Throws if {@code numbers} have a DOUBLE that may stand for exact numbers, and an exact number that it would round. */
+    void checkNotMixed(List<Expression> numbers) {
+        if (wideNumbers.hasConversion()) {
+            wideNumbers.checkNotMixed(numbers.stream()
+                    .filter(number -> !WideNumbers.isHeldByDouble(number))
+                    .map(Expression::type)
+                    .toList());
+        }
     }
 
     /** Converts alternatives, such as the results of a CASE, to their common type. */
@@ -283,7 +312,8 @@ final class Coercions {
     }
 
     Expression requireTime(Operand operand, String description) {
-        Expression expression = resolveOperand(dropOffsetBeside(operand, List.of()), ColumnType.TIMESTAMP, Usage.TERM);
+        Expression expression =
+                resolveOperand(dates.dropOffsetBeside(operand, List.of()), ColumnType.TIMESTAMP, Usage.TERM);
         if (!Casts.isTemporal(expression.type())) {
             throw createTypeError(description, "DATE or TIMESTAMP", expression);
         }
@@ -310,7 +340,7 @@ final class Coercions {
                         && (type.scale() >= source.scale()
                                 || Casts.countIntegerDigits(type) > Casts.countIntegerDigits(source))
                 ? new Call(ScalarFunction.DIVIDE, quotient, type)
-                : Calls.createCast(expression, type);
+                : Calls.createCast(type.kind() == TypeKind.DATE ? dates.dropOffsets(expression) : expression, type);
     }
 
     /** Converts as CAST to DECIMAL without a precision does: an exact number or a constant keeps all its digits. */

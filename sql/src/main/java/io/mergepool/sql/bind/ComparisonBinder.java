@@ -161,16 +161,16 @@ final class ComparisonBinder {
         if (type == null) {
             return null;
         }
-        if (candidate instanceof Operand.Typed typed
+        Operand element =
+                context.coercions.dates.dropOffsetBeside(candidate, List.of(context.coercions.resolveOperand(operand)));
+        if (element instanceof Operand.Typed typed
                 && typed.expression() instanceof Constant constant
                 && constant.type().equals(type)) {
             return constant.value() == null ? null : constant;
         }
         Expression probe = new ColumnReference(Integer.MAX_VALUE, type);
-        Expression equality = Simplifier.simplifyExpression(bindComparison(
-                ScalarFunction.EQUAL,
-                Operand.of(probe),
-                context.coercions.dropOffsetBeside(candidate, List.of(context.coercions.resolveOperand(operand)))));
+        Expression equality =
+                Simplifier.simplifyExpression(bindComparison(ScalarFunction.EQUAL, Operand.of(probe), element));
         List<Expression> sides = Calls.findArguments(equality, ScalarFunction.EQUAL);
         return !sides.isEmpty() && sides.getFirst().equals(probe) && sides.getLast() instanceof Constant constant
                 ? constant

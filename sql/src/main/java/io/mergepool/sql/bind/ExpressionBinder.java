@@ -222,9 +222,13 @@ final class ExpressionBinder {
                 bindUniformCall(operator, operands, ColumnType.VARCHAR, ColumnType.VARCHAR);
             case LIKE -> bindUniformCall(operator, operands, ColumnType.VARCHAR, ColumnType.BOOLEAN);
             case POWER -> bindUniformCall(operator, operands, ColumnType.DOUBLE, ColumnType.DOUBLE);
-            default ->
-                Operand.of(new ComparisonBinder(context)
-                        .bindComparison(operator, operands.getFirst(), operands.getLast()));
+            default -> {
+                // Where aggregates are allowed, an operand must stay equal to its grouping key.
+                List<Operand> sides =
+                        scope.getClause().allowsAggregates() ? operands : coercions.dates.alignAlternatives(operands);
+                yield Operand.of(
+                        new ComparisonBinder(context).bindComparison(operator, sides.getFirst(), sides.getLast()));
+            }
         };
     }
 
@@ -355,7 +359,7 @@ final class ExpressionBinder {
         BoundTable table = toTable(bindSubquery(syntax.query()).resolveBeside(elements, context), elements.size());
         List<Expression> operands = IntStream.range(0, elements.size())
                 .mapToObj(index -> coercions.resolveOperand(
-                        coercions.dropOffsetBeside(
+                        coercions.dates.dropOffsetBeside(
                                 elements.get(index), List.of(table.columns().get(index))),
                         table.columns().get(index).type(),
                         Coercions.Usage.COMPARISON))

@@ -120,13 +120,16 @@ final class FunctionBinder {
                         ColumnType.TIMESTAMP);
             }
             case "timestampadd", "dateadd" -> {
-                Expression time = coercions.requireTime(getOperands(3).getLast(), name);
-                yield Intervals.addInterval(
-                        time,
-                        Intervals.scaleInterval(
-                                ScalarFunction.MULTIPLY,
-                                Intervals.createUnit(bindUnit()),
-                                coercions.coerceTo(operands.get(1), BIGINT, name)));
+                Operand time = getOperands(3).getLast();
+                Operand.Interval interval = Intervals.scaleInterval(
+                        ScalarFunction.MULTIPLY,
+                        Intervals.createUnit(bindUnit()),
+                        coercions.coerceTo(operands.get(1), BIGINT, name));
+                yield DateParameters.isDate(time)
+                        ? coercions.castTo(
+                                new ArithmeticBinder(context).bindArithmetic(ScalarFunction.ADD, time, interval),
+                                ColumnType.TIMESTAMP)
+                        : Intervals.addInterval(coercions.requireTime(time, name), interval);
             }
             case "convert_tz" ->
                 bindSignature(
@@ -326,8 +329,19 @@ final class FunctionBinder {
     }
 
     private Expression bindDifference(ScalarFunction function) {
-        Expression start = coercions.requireTime(getOperands(3).get(1), name);
-        return Intervals.createDifference(function, bindUnit(), start, coercions.requireTime(operands.getLast(), name));
+        List<Operand> times = getOperands(3).subList(1, 3);
+        TimeField unit = bindUnit();
+        boolean countsDates =
+                function == ScalarFunction.DATE_DIFF && unit.getMicroCount() % TimeField.MICROS_PER_DAY == 0;
+        if (!countsDates && times.stream().anyMatch(DateParameters::isDate)) {
+            times = Operand.ofAll(
+                    coercions.resolveTogether(times, ColumnType.TIMESTAMP, Coercions.Usage.COMPARISON, name));
+        }
+        return Intervals.createDifference(
+                function,
+                unit,
+                coercions.requireTime(times.getFirst(), name),
+                coercions.requireTime(times.getLast(), name));
     }
 
     private TimeField bindUnit() {

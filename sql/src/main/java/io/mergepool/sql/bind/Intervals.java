@@ -46,7 +46,7 @@ final class Intervals {
                 ZERO, ZERO, createDifference(ScalarFunction.TIMESTAMP_DIFF, TimeField.MICROSECOND, start, end), true);
     }
 
-    private static Interval fromMicros(Expression micros) {
+    static Interval fromMicros(Expression micros) {
         return new Interval(ZERO, ZERO, micros);
     }
 

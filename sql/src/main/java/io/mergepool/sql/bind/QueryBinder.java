@@ -67,7 +67,7 @@ final class QueryBinder {
         List<List<Operand>> sources =
                 values.rows().stream().map(expressions::bindOperands).toList();
         List<List<Expression>> rows = unifyColumns(sources, "VALUES");
-        List<ColumnReference> columns = context.allocator.createColumns(rows.getFirst());
+        List<ColumnReference> columns = context.allocator.createUnionColumns(rows);
         List<String> names = IntStream.rangeClosed(1, columns.size())
                 .mapToObj(position -> "column" + position)
                 .toList();
@@ -127,7 +127,7 @@ final class QueryBinder {
         List<BoundQuery> queries = operands.stream().map(this::bindQuery).toList();
         List<List<Operand>> sources = Lists.transform(queries, BoundQuery::outputs);
         List<List<Expression>> outputs = unifyColumns(sources, "UNION");
-        List<ColumnReference> columns = context.allocator.createColumns(outputs.getFirst());
+        List<ColumnReference> columns = context.allocator.createUnionColumns(outputs);
         Relation union = createUnion(Lists.transform(queries, BoundQuery::relation), outputs, columns);
         return new BoundQuery(
                 operation.keepsDuplicates() ? union : Relations.createDistinct(union, columns),

@@ -140,6 +140,19 @@ final class TypeRules {
         };
     }
 
+    /** Returns the type of a product. One that is rounded uses the room that a constant's leading zeros leave. */
+    static ColumnType getProductType(Expression left, Expression right) {
+        ColumnType type = getDecimalResultType(ScalarFunction.MULTIPLY, left, right);
+        int integerDigits = Math.max(0, getMaxMagnitude(left) + getMaxMagnitude(right));
+        int scale = Math.min(
+                getSignificantScale(left) + getSignificantScale(right), ColumnType.MAX_PRECISION - integerDigits);
+        return scale > type.scale() ? createDecimal(integerDigits, scale) : type;
+    }
+
+    private static int getMaxMagnitude(Expression number) {
+        return number instanceof Constant ? getMagnitude(number) : countIntegerDigits(number);
+    }
+
     /** A quotient has the type of the product with the divisor's reciprocal, if that is exact and has no smaller range. */
     private static ColumnType getQuotientType(Expression dividend, Expression divisor) {
         ColumnType roundedType = getRoundedQuotientType(dividend, divisor);

@@ -3,23 +3,32 @@ package io.mergepool.sql.bind;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
 import io.mergepool.format.ColumnType;
+import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.expression.Expression;
+import io.mergepool.query.expression.Expression.Call;
 import io.mergepool.query.expression.Expression.Constant;
+import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.query.value.Casts;
 import io.mergepool.query.value.SqlErrors;
 import io.mergepool.query.value.SqlValues;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Constants whose range no DECIMAL type covers, such as 1e300, or 1e-30 and 1e20 in one column. A DOUBLE stands for them if it
- * keeps all their digits. After that, the statement cannot mix DOUBLE and exact numbers, so no exact number is rounded for it.
+ * keeps all their digits. After that, the statement cannot convert a DOUBLE to an exact type, or add, compare or unify it with an
+ * exact number that a DOUBLE would round.
  */
 final class WideNumbers {
     private static final int MAX_PRODUCT_SCALE = 400;
 
     private @Nullable BigDecimal convertedNumber;
+
+    boolean hasConversion() {
+        return convertedNumber != null;
+    }
 
     void forgetConversions() {
         convertedNumber = null;
@@ -38,6 +47,22 @@ final class WideNumbers {
                         && Math.abs(product.scale()) <= MAX_PRODUCT_SCALE
                 ? product
                 : null;
+    }
+
+    /** Returns the factors of {@code left * right}, with x * a * b regrouped as x * (a * b) if only a DOUBLE holds a * b. */
+    static List<Operand> regroupFactors(Operand left, Operand right) {
+        if (left instanceof Operand.Typed(Call inner)
+                && (inner.function() == ScalarFunction.MULTIPLY
+                        || inner.function() == ScalarFunction.CHECKED_MULTIPLY)) {
+            for (List<Expression> factors :
+                    List.of(inner.arguments(), inner.arguments().reversed())) {
+                BigDecimal product = findProduct(Operand.of(factors.getLast()), right);
+                if (product != null && isShortestDouble(product) && inner.type().kind() == TypeKind.DECIMAL) {
+                    return List.of(Operand.of(factors.getFirst()), new Operand.Untyped(product, Operand.NO_PARAMETER));
+                }
+            }
+        }
+        return List.of(left, right);
     }
 
     /** Throws unless {@code number} is the shortest form of a DOUBLE. */
@@ -88,15 +113,26 @@ final class WideNumbers {
         }
     }
 
-    /** Returns whether {@code expression} is an exact constant that keeps its order among numbers if all become DOUBLE. */
+    /** Returns whether {@code expression} is an exact number that keeps its digits and its order if it becomes a DOUBLE. */
     static boolean isHeldByDouble(Expression expression) {
         BigDecimal number = findNumber(Operand.of(expression));
-        return number != null && isShortestDouble(number);
+        return number != null
+                ? isShortestDouble(number)
+                : Casts.isExactNumeric(expression.type())
+                        && Casts.countIntegerDigits(expression.type())
+                                        + expression.type().scale()
+                                <= Coercions.DOUBLE_DIGITS;
     }
 
     private static boolean isShortestDouble(BigDecimal number) {
         double value = number.doubleValue();
-        return Double.isFinite(value) && BigDecimal.valueOf(value).compareTo(number) == 0;
+        if (!Double.isFinite(value)) {
+            return false;
+        }
+        // Java writes at least two digits, so 5e-324 is 4.9E-324.
+        BigDecimal digits = BigDecimal.valueOf(value);
+        return digits.compareTo(number) == 0
+                || (digits.precision() == 2 && digits.round(new MathContext(1)).compareTo(number) == 0);
     }
 
     private static @Nullable BigDecimal findNumber(Operand operand) {

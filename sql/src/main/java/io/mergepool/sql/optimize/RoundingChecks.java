@@ -1,5 +1,6 @@
 package io.mergepool.sql.optimize;
 
+import io.mergepool.format.ColumnType;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.Call;
 import io.mergepool.query.expression.Expression.Constant;
@@ -14,8 +15,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Removes the check of a CHECKED_DIVIDE, CHECKED_CAST or EXACT_CAST whose user does not need the digits that it would lose. A
- * row that passes the check keeps its value. Any other gets a sticky last digit, which keeps it on the exact value's side of
+ * Removes the check of a CHECKED_DIVIDE, CHECKED_MULTIPLY, CHECKED_CAST or EXACT_CAST whose user does not need the digits that it
+ * would lose. A row that passes the check keeps its value. Any other gets a sticky last digit, which keeps it on the exact value's side of
  * every number with fewer digits.
  */
 final class RoundingChecks {
@@ -31,6 +32,10 @@ final class RoundingChecks {
 
     /** Returns {@code call} without the checks that its own rounding or comparison makes unnecessary. */
     static Call removeChecks(Call call) {
+        if (call.function() == ScalarFunction.CAST && call.type().equals(ColumnType.DOUBLE)) {
+            List<Expression> factors = listFactors(call.arguments().getFirst());
+            return factors.size() == 1 ? call : new Call(ScalarFunction.PRODUCT_TO_DOUBLE, factors, call.type());
+        }
         BigDecimal constant = call.function().isComparison() ? findNonzeroConstant(call.arguments()) : null;
         if (constant != null) {
             return removeFromArguments(
@@ -50,6 +55,15 @@ final class RoundingChecks {
                     call.type());
         }
         return removeFromArguments(call, new Use(scale, scale));
+    }
+
+    private static List<Expression> listFactors(Expression number) {
+        List<Expression> factors = Calls.findArguments(number, ScalarFunction.CHECKED_MULTIPLY);
+        return factors.isEmpty()
+                ? List.of(number)
+                : factors.stream()
+                        .flatMap(factor -> listFactors(factor).stream())
+                        .toList();
     }
 
     /** Returns the digits after the point to which {@code call} rounds its argument, if it does. */
@@ -72,6 +86,7 @@ final class RoundingChecks {
     private static Expression roundHalfUp(Call number) {
         return switch (number.function()) {
             case CHECKED_DIVIDE -> Calls.createCall(ScalarFunction.DIVIDE, number.type(), number.arguments());
+            case CHECKED_MULTIPLY -> Calls.createCall(ScalarFunction.MULTIPLY, number.type(), number.arguments());
             case CHECKED_CAST, EXACT_CAST -> Calls.createCast(number.arguments().getFirst(), number.type());
             default -> number;
         };
@@ -104,9 +119,12 @@ final class RoundingChecks {
                                 ? use
                                 : new Use(use.usedScale(), Math.max(use.boundaryScale(), addendScale)));
             }
-            case MULTIPLY -> {
+            case MULTIPLY, CHECKED_MULTIPLY -> {
+                Call product = call.function() == ScalarFunction.CHECKED_MULTIPLY && scale > use.usedScale()
+                        ? new Call(ScalarFunction.STICKY_MULTIPLY, call.arguments(), call.type())
+                        : call;
                 BigDecimal factor = findNonzeroConstant(call.arguments());
-                yield factor == null ? call : removeFromArguments(call, divideUse(use, factor));
+                yield factor == null ? product : removeFromArguments(product, divideUse(use, factor));
             }
             default -> call;
         };

@@ -313,8 +313,11 @@ final class ExpressionParser {
                 : new ExpressionSyntax.ColumnName(parts, token.start());
     }
 
-    private static ExpressionSyntax parseNumber(String text) {
+    private ExpressionSyntax parseNumber(String text) {
         Long integer = Longs.tryParse(text);
+        if (integer == null && (text.indexOf('e') >= 0 || text.indexOf('E') >= 0)) {
+            tokens.recordExponentLiteral();
+        }
         return new ExpressionSyntax.Literal(integer != null ? integer : SqlValues.parseDecimal(text));
     }
 

@@ -6,8 +6,14 @@ import java.util.Optional;
  * The syntax tree of {@code sql}. It depends on no tenant or table, so it can be cached by its text.
  *
  * @param hasOutputParameter whether a select list or VALUES has a parameter, which can then affect the types of the result
+ * @param hasExponentLiteral whether a number has an exponent, as drivers write floats, so that products can be of any size
  */
-public record ParsedStatement(String sql, StatementSyntax syntax, int parameterCount, boolean hasOutputParameter) {
+public record ParsedStatement(
+        String sql,
+        StatementSyntax syntax,
+        int parameterCount,
+        boolean hasOutputParameter,
+        boolean hasExponentLiteral) {
     /** Returns the name of the table that the statement changes, unless it is a query. */
     public Optional<String> findChangedTableName() {
         return switch (syntax) {

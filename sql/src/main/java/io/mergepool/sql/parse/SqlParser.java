@@ -39,7 +39,8 @@ public final class SqlParser {
         if (tokens.peekToken().kind() != Token.Kind.END) {
             throw tokens.createSyntaxError(expected);
         }
-        return new ParsedStatement(sql, syntax, tokens.getParameterCount(), tokens.hasOutputParameter());
+        return new ParsedStatement(
+                sql, syntax, tokens.getParameterCount(), tokens.hasOutputParameter(), tokens.hasExponentLiteral());
     }
 
     private static void skipSemicolons(TokenStream tokens) {

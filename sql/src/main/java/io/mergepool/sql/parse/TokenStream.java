@@ -37,6 +37,7 @@ final class TokenStream {
     private boolean hasNumberedParameters;
     private int outputDepth;
     private boolean hasOutputParameter;
+    private boolean hasExponentLiteral;
 
     TokenStream(String sql) {
         this.sql = sql;
@@ -94,6 +95,14 @@ final class TokenStream {
         T outputs = parser.get();
         outputDepth--;
         return outputs;
+    }
+
+    void recordExponentLiteral() {
+        hasExponentLiteral = true;
+    }
+
+    boolean hasExponentLiteral() {
+        return hasExponentLiteral;
     }
 
     boolean hasOutputParameter() {

@@ -196,7 +196,7 @@ public final class PlanFormatter {
             case GREATER_OR_EQUAL -> ">=";
             case ADD -> "+";
             case SUBTRACT -> "-";
-            case MULTIPLY -> "*";
+            case MULTIPLY, CHECKED_MULTIPLY, STICKY_MULTIPLY -> "*";
             case DIVIDE, CHECKED_DIVIDE, STICKY_DIVIDE -> "/";
             case REMAINDER -> "%";
             case CONCAT -> "||";

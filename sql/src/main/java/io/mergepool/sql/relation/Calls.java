@@ -44,6 +44,11 @@ public final class Calls {
         }
         try {
             Object value = evaluateConstant(call);
+            // The binder knows the origin of a time by the identity of its constant.
+            int selectedIndex = isChoice(function) ? arguments.indexOf(new Constant(value, type)) : -1;
+            if (selectedIndex >= 0 && type.kind() == TypeKind.TIMESTAMP) {
+                return arguments.get(selectedIndex);
+            }
             return value instanceof String text && text.length() > textLength + MAX_FOLDED_TEXT_GROWTH
                     ? call
                     : new Constant(value, type);
@@ -57,6 +62,14 @@ public final class Calls {
 
     public static Expression createCall(ScalarFunction function, ColumnType type, Expression... arguments) {
         return createCall(function, type, List.of(arguments));
+    }
+
+    /** Returns whether the result of {@code function} is one of its arguments. */
+    public static boolean isChoice(ScalarFunction function) {
+        return switch (function) {
+            case CASE, COALESCE, GREATEST, LEAST -> true;
+            default -> false;
+        };
     }
 
     public static Expression createPredicate(ScalarFunction function, Expression... arguments) {

@@ -2,6 +2,7 @@ package io.mergepool.sql.relation;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import io.mergepool.format.ColumnType;
 import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.expression.Expression;
@@ -14,10 +15,12 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 
 /** Hands out the identifiers of one statement's columns and shared subplans. */
 public final class ColumnAllocator {
     private final BitSet zonelessIds = new BitSet();
+    private final Set<Constant> instants = Sets.newIdentityHashSet();
     private int columnCount;
     private int sharedCount;
 
@@ -32,6 +35,31 @@ public final class ColumnAllocator {
         return column;
     }
 
+    /** Returns a new column for each index of {@code rows}, which have the same types. */
+    public List<ColumnReference> createUnionColumns(List<List<Expression>> rows) {
+        List<ColumnReference> columns = createColumns(rows.getFirst());
+        for (int index = 0; index < columns.size(); index++) {
+            ColumnReference column = columns.get(index);
+            int columnIndex = index;
+            zonelessIds.set(
+                    column.index(),
+                    column.type().kind() == TypeKind.TIMESTAMP
+                            && rows.stream()
+                                    .map(row -> row.get(columnIndex))
+                                    .allMatch(time -> Calls.isNull(time) || isZoneless(time)));
+        }
+        return columns;
+    }
+
+    /** Records that {@code time} was written with a zone, so that it is an instant even if it is midnight in UTC. */
+    public void recordInstant(Constant time) {
+        instants.add(time);
+    }
+
+    public void forgetInstants() {
+        instants.clear();
+    }
+
     /** Returns whether {@code time} is a DATE, or a TIMESTAMP that is computed from whole days and so stands for no instant. */
     public boolean isZoneless(Expression time) {
         if (time.type().kind() != TypeKind.TIMESTAMP) {
@@ -40,16 +68,21 @@ public final class ColumnAllocator {
         return switch (time) {
             case ColumnReference column -> zonelessIds.get(column.index());
             case Constant constant ->
-                constant.value() instanceof Instant instant && instant.equals(instant.truncatedTo(ChronoUnit.DAYS));
+                constant.value() instanceof Instant instant
+                        && instant.equals(instant.truncatedTo(ChronoUnit.DAYS))
+                        && !instants.contains(constant);
             case Call call
             when call.function() == ScalarFunction.DATE_TRUNC
                     && isWholeDays(call.arguments().getLast()) -> true;
             case Call call -> {
                 List<Expression> sources = call.arguments().stream()
                         .filter(argument -> argument.type().kind() == TypeKind.DATE
-                                || (argument.type().kind() == TypeKind.TIMESTAMP && !(argument instanceof Constant)))
+                                || (argument.type().kind() == TypeKind.TIMESTAMP && !Calls.isNull(argument)))
                         .toList();
-                yield !sources.isEmpty() && sources.stream().allMatch(this::isZoneless);
+                boolean readsDate = sources.stream()
+                        .anyMatch(source -> source.type().kind() == TypeKind.DATE || !(source instanceof Constant));
+                yield (readsDate || Calls.isChoice(call.function()))
+                        && sources.stream().allMatch(this::isZoneless);
             }
         };
     }
