@@ -9,7 +9,7 @@ import java.time.Duration;
 /** Repeats a request beyond the retry timeout of the client that has this listener, for as long as nodes refuse it. */
 final class BackpressureRetries implements RetryListener {
     private final RetryListener delegate;
-    private boolean hasRefusedAttempt;
+    private volatile boolean hasRefusedAttempt;
 
     BackpressureRetries(RetryListener delegate) {
         this.delegate = delegate;

@@ -85,7 +85,9 @@ final class LoadCommand implements Callable<Integer> {
         BackpressureRetries retries = new BackpressureRetries(new RetryReporter(bar::printMessage));
         try (bar;
                 MergepoolClient client = connection.connectAsTenant(tenantName).withRetryListener(retries)) {
-            try (StagedRows rows = stageFiles(client, bar)) {
+            Schema schema = client.getTableSchema(tableName);
+            List<Path> files = InputFiles.listFiles(paths, schema);
+            try (StagedRows rows = stageFiles(client, schema, files, bar)) {
                 rowCount = rows.getRowCount();
                 LoadRequests requests = new LoadRequests(
                         client,
@@ -93,7 +95,7 @@ final class LoadCommand implements Callable<Integer> {
                         tableName,
                         rows,
                         sentRowCount -> showSentRows(bar, sentRowCount, rows.getRowCount()));
-                storedRowCount = sendRows(new LoadSender(requests, paths));
+                storedRowCount = sendRows(new LoadSender(requests, paths, files));
             }
         } finally {
             Runtime.getRuntime().removeShutdownHook(interruptReporter);
@@ -111,10 +113,9 @@ final class LoadCommand implements Callable<Integer> {
         return 0;
     }
 
-    private StagedRows stageFiles(MergepoolClient client, ProgressBar bar) throws IOException {
-        Schema schema = client.getTableSchema(tableName);
+    private StagedRows stageFiles(MergepoolClient client, Schema schema, List<Path> files, ProgressBar bar)
+            throws IOException {
         List<String> keyColumnNames = client.listKeyColumnNames(tableName);
-        List<Path> files = InputFiles.listFiles(paths, schema);
         List<FileStager> stagers = IntStream.range(0, files.size())
                 .mapToObj(index -> new FileStager(
                         input,

@@ -11,19 +11,24 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the rows of a load as one ingest. With a --producer-id, its producer is derived from the rows, whatever columns the table has
- * by then. Its batch number is a <em>generation</em>, which rises whenever the same paths have other rows than in their last run.
+ * by then. Its batch number is a <em>generation</em>, which rises whenever the same paths have other rows than in their last run,
+ * or any run since has found one of their files edited.
  *
  * @param paths as the user has given them
+ * @param files the staged files, in order
  */
-record LoadSender(LoadRequests requests, List<Path> paths) {
+record LoadSender(LoadRequests requests, List<Path> paths, List<Path> files) {
     /** The number that is recorded for the paths has the generation above this many bits of the content hash. */
     private static final int CONTENT_BITS = 40;
 
     private static final long CONTENT_MASK = (1L << CONTENT_BITS) - 1;
+    private static final int MAX_CONCURRENT_FILE_COUNT = 64;
 
     /**
      * Returns the number of stored rows, which is 0 if an earlier run has stored them. Throws INVALID_ARGUMENT if an earlier run with
@@ -71,14 +76,15 @@ record LoadSender(LoadRequests requests, List<Path> paths) {
      * @param lastGeneration the highest in which these rows were loaded, from any paths
      */
     private long selectGeneration(String producerId, HashCode contentHash, OptionalLong lastGeneration) {
-        String pathNames = paths.stream()
-                .map(path -> path.toString().equals("-")
-                        ? "-"
-                        : path.toAbsolutePath().normalize().toString())
-                .collect(Collectors.joining("\0"));
+        String pathNames = paths.stream().map(LoadSender::formatPath).collect(Collectors.joining("\0"));
         String key = deriveProducerId(
                 "load-paths-", producerId, Hashing.sha256().hashString(pathNames, StandardCharsets.UTF_8));
-        long contentBits = contentHash.asLong() & CONTENT_MASK;
+        long editCount = IntStream.range(0, files.size())
+                .boxed()
+                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_FILE_COUNT, index -> countEdits(producerId, index)))
+                .mapToLong(Long::longValue)
+                .sum();
+        long contentBits = (contentHash.asLong() + editCount) & CONTENT_MASK;
         OptionalLong recorded = requests.findLastBatchNumber(key);
         if (recorded.isPresent() && (recorded.getAsLong() & CONTENT_MASK) == contentBits) {
             return recorded.getAsLong() >>> CONTENT_BITS;
@@ -88,6 +94,28 @@ record LoadSender(LoadRequests requests, List<Path> paths) {
                 : Math.max(recorded.getAsLong() >>> CONTENT_BITS, lastGeneration.orElse(0)) + 1;
         requests.recordNumber(key, generation << CONTENT_BITS | contentBits);
         return generation;
+    }
+
+    /** Returns how often the runs of {@code producerId}, this one included, have found the file's bytes changed. */
+    private long countEdits(String producerId, int fileIndex) {
+        String key = deriveProducerId(
+                "load-file-",
+                producerId,
+                Hashing.sha256().hashString(formatPath(files.get(fileIndex)), StandardCharsets.UTF_8));
+        long contentBits = requests.rows().getFileHash(fileIndex).asLong() & CONTENT_MASK;
+        OptionalLong recorded = requests.findLastBatchNumber(key);
+        if (recorded.isPresent() && (recorded.getAsLong() & CONTENT_MASK) == contentBits) {
+            return recorded.getAsLong() >>> CONTENT_BITS;
+        }
+        long editCount = recorded.isEmpty() ? 0 : (recorded.getAsLong() >>> CONTENT_BITS) + 1;
+        requests.recordNumber(key, editCount << CONTENT_BITS | contentBits);
+        return editCount;
+    }
+
+    private static String formatPath(Path path) {
+        return path.toString().equals("-")
+                ? "-"
+                : path.toAbsolutePath().normalize().toString();
     }
 
     /** 0.3.0 sent several batches under a derived id. It sent a single one, as 0.2.0 sent all, under {@code producerId} itself. */

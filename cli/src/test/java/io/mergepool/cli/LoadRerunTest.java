@@ -182,6 +182,21 @@ class LoadRerunTest {
     }
 
     @Test
+    void loadsFileThatWasEditedBackAfterRunWithOtherPaths() throws IOException {
+        String tenantName = createEventsWithDroppedColumns(1, 0);
+        Path file = Files.writeString(directory.resolve("events.csv"), "id,c0\n1,5\n");
+        loadEvents(tenantName, file);
+        Files.writeString(file, "id,c0\n1,0\n");
+        Files.writeString(directory.resolve("other.csv"), "id,c0\n2,7\n");
+        loadEvents(tenantName, directory);
+        Files.writeString(file, "id,c0\n1,5\n");
+
+        assertThat(loadEvents(tenantName, file)).startsWith("Loaded 1 rows");
+        assertThat(runSql(tenantName, "SELECT c0 FROM events ORDER BY id")).isEqualTo("c0\n5\n7\n");
+        assertThat(loadEvents(tenantName, file)).startsWith("Stored nothing");
+    }
+
+    @Test
     void skipsEachOfSeveralFilesWithOneProducerId() throws IOException {
         String tenantName = createEventsWithDroppedColumns(0, 0);
         List<Path> files = List.of(

@@ -43,6 +43,22 @@ class AnnouncedColumnsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"extract(epoch FROM now())::numeric", "CAST(extract(epoch FROM now()) / 7 AS DECIMAL)"})
+    void acceptsTicketWhoseResultDependsOnTheTime(String expression) throws Exception {
+        try (SqlServerFixture server = new SqlServerFixture()) {
+            for (int index = 0; index < 100; index++) {
+                Ticket ticket = server.sqlClient
+                        .execute("SELECT " + expression, createHeaders("acme"))
+                        .getEndpoints()
+                        .getFirst()
+                        .getTicket();
+
+                assertThat(server.readRows(ticket, "acme")).hasSize(1);
+            }
+        }
+    }
+
     private static Ticket requestTicket(SqlServerFixture server, CallOption headers) {
         return server.sqlClient
                 .execute("SELECT * FROM t", headers)

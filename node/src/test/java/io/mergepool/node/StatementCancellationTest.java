@@ -148,7 +148,8 @@ class StatementCancellationTest {
                 () -> outcome.set(cancelStatement(findCommittingStatement().orElseThrow())));
 
         assertFails(ErrorCode.QUERY_LIMIT_EXCEEDED, () -> client.execute(DELETE));
-        assertThat(outcome).hasValue(CancelOutcome.CANCEL_STOPPED);
+        // The statement waited for the cancellation's answer, so it could still have ended with a retriable error.
+        assertThat(outcome).hasValue(CancelOutcome.CANCEL_UNCONFIRMED);
         assertThat(client.queryRows("SELECT k FROM t")).hasSize(1);
     }
 
@@ -166,6 +167,6 @@ class StatementCancellationTest {
         // The held slot may have been one without the record.
         boolean hasCommitted = rowCount.handle((_, error) -> error == null).join();
         assertThat(client.queryRows("SELECT k FROM t")).hasSize(hasCommitted ? 0 : 1);
-        assertThat(outcome).isEqualTo(hasCommitted ? CancelOutcome.CANCEL_UNCONFIRMED : CancelOutcome.CANCEL_STOPPED);
+        assertThat(outcome).isEqualTo(CancelOutcome.CANCEL_UNCONFIRMED);
     }
 }

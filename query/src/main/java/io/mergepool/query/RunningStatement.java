@@ -28,9 +28,6 @@ public final class RunningStatement implements AutoCloseable {
     private Runnable cancellationHandler = () -> {};
     private CompletableFuture<CancelOutcome> outcome = CompletableFuture.completedFuture(CancelOutcome.CANCEL_STOPPED);
 
-    /** Whether a record of the current evaluation may have reached the leader. */
-    private boolean hasSentRecord;
-
     public RunningStatement(long statementId, QueryCaller caller, String sql, Consumer<RunningStatement> closeHandler) {
         this.statementId = statementId;
         this.caller = caller;
@@ -81,7 +78,6 @@ public final class RunningStatement implements AutoCloseable {
 
     public synchronized void startEvaluation() {
         checkNotCancelled();
-        hasSentRecord = false;
         progress.setEvaluationCount(progress.getEvaluationCount() + 1)
                 .clearRowCount()
                 .clearIsCommitting();
@@ -118,11 +114,13 @@ public final class RunningStatement implements AutoCloseable {
      */
     public synchronized void startSending(Runnable withdrawal) {
         checkNotCancelled();
-        hasSentRecord = true;
         cancellationHandler = withdrawal;
     }
 
-    /** Makes the statement's next step throw {@code error}. Completes at its end, or after {@code timeout}. */
+    /**
+     * Makes the statement's next step throw {@code error}. Completes at its end, or unconfirmed after {@code timeout}: until its
+     * client has a final error, that may repeat it.
+     */
     public CompletableFuture<CancelOutcome> cancelStatement(MergepoolException error, Duration timeout) {
         Runnable handler;
         CompletableFuture<CancelOutcome> result;
@@ -130,10 +128,7 @@ public final class RunningStatement implements AutoCloseable {
             cancellationError = error;
             handler = cancellationHandler;
             result = outcome.copy()
-                    .completeOnTimeout(
-                            hasSentRecord ? CancelOutcome.CANCEL_UNCONFIRMED : CancelOutcome.CANCEL_STOPPED,
-                            timeout.toNanos(),
-                            TimeUnit.NANOSECONDS);
+                    .completeOnTimeout(CancelOutcome.CANCEL_UNCONFIRMED, timeout.toNanos(), TimeUnit.NANOSECONDS);
         }
         handler.run();
         return result;

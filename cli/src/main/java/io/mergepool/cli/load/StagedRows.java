@@ -105,6 +105,10 @@ public final class StagedRows implements AutoCloseable {
                                 fileHashes.stream().map(HashCode::asBytes).toArray(byte[][]::new)));
     }
 
+    public HashCode getFileHash(int fileIndex) {
+        return fileHashes.get(fileIndex);
+    }
+
     void writeChunk(EncodedChunk chunk) throws IOException {
         try {
             while (chunk.rowCount() > 0 && chunk.content().hasRemaining()) {

@@ -343,10 +343,15 @@ final class Coercions {
                 : Calls.createCast(type.kind() == TypeKind.DATE ? dates.dropOffsets(expression) : expression, type);
     }
 
-    /** Converts as CAST to DECIMAL without a precision does: an exact number or a constant keeps all its digits. */
-    Expression castToDecimal(Operand operand) {
+    /**
+     * Converts as CAST to DECIMAL without a precision does: an exact number or a constant keeps all its digits.
+     *
+     * @param readsTime whether {@code operand} depends on now(). It then counts as no constant, so that every plan has the same type
+     */
+    Expression castToDecimal(Operand operand, boolean readsTime) {
         Expression expression = resolveOperand(operand, ColumnType.DEFAULT_DECIMAL, Usage.EXACT_ASSIGNMENT);
-        if (expression instanceof Constant constant
+        if (!readsTime
+                && expression instanceof Constant constant
                 && (constant.value() instanceof String || constant.value() instanceof Double)) {
             expression = readValue(constant.value(), ColumnType.DEFAULT_DECIMAL, Usage.EXACT_ASSIGNMENT);
         }

@@ -86,7 +86,7 @@ final class ExpressionBinder {
                     && scope.findField(name.parts()) == null -> Operand.NULL;
             case ExpressionSyntax.Cast cast
             when cast.operand() instanceof ExpressionSyntax.UntypedLiteral ->
-                bindCast(bindNode(cast.operand()), cast.type());
+                bindCast(bindNode(cast.operand()), cast.type(), false);
             default -> bindNode(syntax);
         };
     }
@@ -128,9 +128,12 @@ final class ExpressionBinder {
             case ExpressionSyntax.Cast cast
             when cast.operand() instanceof ExpressionSyntax.Operation division
                     && division.operator() == ScalarFunction.DIVIDE ->
-                bindQuotientCast(bindOperands(division.operands()), cast.type());
-            case ExpressionSyntax.Cast(ExpressionSyntax operand, ColumnType type) ->
-                bindCast(bindOperand(operand), type);
+                bindQuotientCast(division.operands(), cast.type());
+            case ExpressionSyntax.Cast(ExpressionSyntax operand, ColumnType type) -> {
+                int timeReadCount = context.getTimeReadCount();
+                Operand bound = bindOperand(operand);
+                yield bindCast(bound, type, context.getTimeReadCount() > timeReadCount);
+            }
             case ExpressionSyntax.Interval interval -> bindInterval(bindOperand(interval.amount()), interval.unit());
             case ExpressionSyntax.FunctionCall call
             when call.window() != null || AggregateBinder.isAggregate(call.name()) ->
@@ -158,18 +161,20 @@ final class ExpressionBinder {
         return context.countCopy(context.restoreUntypedNull(operand));
     }
 
-    private Operand bindCast(Operand operand, @Nullable ColumnType type) {
-        return Operand.of(type == null ? coercions.castToDecimal(operand) : coercions.castTo(operand, type));
+    private Operand bindCast(Operand operand, @Nullable ColumnType type, boolean readsTime) {
+        return Operand.of(type == null ? coercions.castToDecimal(operand, readsTime) : coercions.castTo(operand, type));
     }
 
     /** A quotient of constants is folded at its own scale, so a cast to a larger one divides again. */
-    private Operand bindQuotientCast(List<Operand> operands, @Nullable ColumnType type) {
+    private Operand bindQuotientCast(List<ExpressionSyntax> operandSyntaxes, @Nullable ColumnType type) {
+        int timeReadCount = context.getTimeReadCount();
+        List<Operand> operands = bindOperands(operandSyntaxes);
         Operand quotient = bindOperation(ScalarFunction.DIVIDE, operands);
         if (type == null
                 || !(quotient instanceof Operand.Typed(Expression.Constant folded))
                 || folded.type().kind() != TypeKind.DECIMAL
                 || type.scale() <= folded.type().scale()) {
-            return bindCast(quotient, type);
+            return bindCast(quotient, type, context.getTimeReadCount() > timeReadCount);
         }
         List<Expression> sides = coercions.resolveTogether(operands, ColumnType.DOUBLE, Coercions.Usage.FACTOR, "CAST");
         return Operand.of(Calls.createCall(
