@@ -9,6 +9,8 @@ import io.mergepool.client.MergepoolClient;
 import io.mergepool.client.TenantChanges;
 import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.Manifest;
+import io.mergepool.protocol.QuerySelection;
+import io.mergepool.protocol.QueryStatus;
 import io.mergepool.protocol.TenantDeletion;
 import io.mergepool.store.StoredMessages;
 import io.mergepool.testsupport.SlowTest;
@@ -157,5 +159,31 @@ final class BulkWaitTest {
         assertThat(startTransaction().get().getMessage()).contains("The object store refuses writes");
 
         assertThat(client.queryRows("SELECT count(*) FROM items")).containsExactly(List.of(0L));
+    }
+
+    @Test
+    void endsWithCancellationOfCommit() throws Exception {
+        CompletableFuture<SQLException> error = startTransaction();
+        waitUntil(this::hasReservation);
+        QuerySelection.Builder selection = QuerySelection.newBuilder();
+        QueryStatus commit = group
+                .getAdmin()
+                .callAdmin(AdminServiceGrpc.getSelectQueriesMethod(), selection.build())
+                .getQueriesList()
+                .stream()
+                .filter(status -> status.getSql().equals("COMMIT"))
+                .findAny()
+                .orElseThrow();
+
+        group.getAdmin()
+                .callAdmin(
+                        AdminServiceGrpc.getSelectQueriesMethod(),
+                        selection
+                                .setQueryId(commit.getQueryId())
+                                .setCancels(true)
+                                .build());
+
+        assertThat(error.get().getMessage()).contains("query cancel");
+        waitUntil(() -> countStagingCommits() == 0 && !hasReservation());
     }
 }

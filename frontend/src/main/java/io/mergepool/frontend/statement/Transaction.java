@@ -62,6 +62,7 @@ public final class Transaction implements AutoCloseable {
     private final ReadSet.Builder readSet = ReadSet.newBuilder().setPosition(Long.MAX_VALUE);
     private final Set<Long> positionalTableIds = new HashSet<>();
     private @Nullable TrackedChanges changes;
+    private volatile @Nullable RunningStatement commitStatement;
     private long writeCount;
 
     public Transaction(Session parent) {
@@ -137,6 +138,7 @@ public final class Transaction implements AutoCloseable {
                 request.setReadSet(readSet);
             }
             try (RunningStatement statement = session.queries().registerStatement(session.caller(), "COMMIT")) {
+                commitStatement = statement;
                 var _ = statement.runChange(() -> statement
                         .callCommit(() -> getChanges().commitChanges(null, request.build()))
                         .join());
@@ -144,6 +146,14 @@ public final class Transaction implements AutoCloseable {
                 MergepoolException error = GrpcErrors.toMergepoolException(cause);
                 throw error.getReason() == ErrorReason.STALE_CATALOG ? RequestCatalog.createConflict(error) : error;
             }
+        }
+    }
+
+    private void checkNotCancelled() {
+        session.checkNotCancelled();
+        RunningStatement statement = commitStatement;
+        if (statement != null) {
+            statement.checkNotCancelled();
         }
     }
 
@@ -162,7 +172,7 @@ public final class Transaction implements AutoCloseable {
     }
 
     private final class TrackedChanges implements ChangeSet {
-        private final ChangeSet delegate = session.createChangeSet(session::checkNotCancelled);
+        private final ChangeSet delegate = session.createChangeSet(Transaction.this::checkNotCancelled);
         private final MemoryReservation memory = session.createReservation(MemoryUse.STATEMENT);
         private final MemoryReservation readMemory = memory.createChild();
         private final List<Savepoint> savepoints = new ArrayList<>();
