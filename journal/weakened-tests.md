@@ -43,3 +43,52 @@ not listed.
 | A timeout in `NodeGroupTest` rose from 120 to 180 s, `TestGroup` gave a restarted node an empty cache, and `GroupLogTest` accepted a range of rows | **Restored**, all three |
 | The storage module's `RandomTable` always had a partition column | Restored. Only the test of partition drops has that column |
 | The simulation's removals follow the changed code | Every rule of 63109b80 remains |
+
+## Since 0.4.0
+
+Independent model testers judged these from their diffs, and ran none of the tests.
+
+| Change | Verdict |
+|---|---|
+| 845511d4 `bin/test`: requires PostgreSQL and psycopg | Stricter |
+| 845511d4 `QueryGenerator`, `NestedQueryGenerator`: `1e0` becomes `CAST(1 AS DOUBLE)` | As strict for `DOUBLE`. These generators no longer use those exponent literals |
+| 845511d4 `StatementTest`, `DecimalDigitsTest` setup: `1e0` becomes `::DOUBLE`; four new cases | As strict: the expected values are unchanged |
+| 845511d4 `DecimalDigitsTest.exponentLiteralIsDoubleElsewhere` deleted | Follows the changed rule V6, but is weaker: `id * 1e30 * 1e30` had to keep its value, and products of small literals now become 0 unnoticed (find `small_product_becomes_zero`) |
+| 99869aab `PostgresComparisonTest`, `ExactValuesTest`, `compare_psycopg.py`: new cases, and `+00` in fixture times | Stricter |
+| 7586f389 reference connection with `prepareThreshold=0` | As strict: only the reference changes, and the node still uses named statements |
+| 7586f389 `DIGIT_LIMIT_ERROR` accepts "more than the limit of 38 digits" | Slightly weaker. Besides constant products, the pattern accepts the refusals of `WideNumbers.checkNotMixed` (find `float_values_with_nan_are_refused`). They count toward the bounded share of refusals |
+| 76071ccc `StatementSplitterTest`: splits each script at every part length | Stricter |
+| d8371c9d `LoadFilesTest`, `FileStagerTest` | Additions only |
+| 09d1f875 `PostgresProtocolTest`: `BEGIN ... SERIALIZABLE` moves to its own test | Stricter: still 0A000, and now also 25P02 and the row count |
+| 09d1f875 `PostgresProtocolTest`: `ROLLBACK TO s` (0A000) becomes `ROLLBACK TO other` (3B001) | As strict: the refusal was the bug, and new tests cover the rollback |
+| 09d1f875 `InMemoryWarehouse`; 180c335b `TestGroup` | Support code; no assertion changes |
+| f4dafe68 `RowRemovalTest`: the tombstone without a version fails at `deleteRow`, and at the node through `ingest` | As strict for the node, and adds the client's check. It drops this test's assertion that `close` throws after a refused batch (C9), which `BatchWriterTest` still covers |
+| 9e251b70 `InMemoryQueryRunner`, `EngineGroup`, `QueryLifecycleTest`; be7e8c66 `QueryLifecycleTest`; 68f4a6a6 `SenderFenceTest`; 1f53eb62 `StatementRecordsTest`, `InMemoryWarehouse` | As strict: signatures only |
+| 35bd551a `InMemoryWarehouse`, `TestGroup` | As strict: the fake follows the new interface, and the new field keeps the default |
+| 136c193a `AnnouncedColumnsTest`, `CatalogImportTest`, `OutdatedReplicaTest`; 1fc351fa `DamagedLogTest`, `MissingCatalogTest`; 0561869c `ModuleBoundariesTest` | Stricter: added cases. None covers a type that depends on `now()` (find `announced_scale_fails_clock_query`) |
+| 6ee5264e `RevocationTest`, `SystemRelationSnapshotTest`, `TenantCatalogTest` | As strict: formatting, an extracted helper and added cases |
+| 51346edb `LegacyStatementsTest`, `RetriesTest`, `InMemoryWarehouse` | As strict: a new parameter and an added case |
+| 51346edb `RequestLedgerTest.completesRequestThatOnlyOneShardApplied`, replaced by three tests | As strict together with `LegacyRepeatTest.ingestCommitsOnlyRowsOfOtherShardsAtAnySize`, because the rule has moved to the frontend. No simulation covers the new filter |
+| 51346edb `RequestLedgerTest.nextOwnerReplaysBatchWhoseLedgerLookup...` | Acceptable: the trigger is now a damaged run during replay instead of a held read, and it keeps its `@DetectsRemoval` |
+| 51346edb `LedgerExpiryTest`: the two tests of format version 1 | Slightly weaker: they assert the ledger's answer, and no longer the stored rows. The expected failure remains one |
+| 51346edb `LedgerExpiryTest`: the tests that used `appendRowDirectly` | As strict: the row comes from a slot of format version 4, and one assertion is added |
+| 40f8071f `LedgerExpiryTest.idInShardLedgerDropsNoInsertThatReadsATable`, replaced | As strict together with `ownerDropsNothingThatLeaderHasLogged` and `LegacyRepeatTest.insertThatReadsTableMatchesOnlyFormatVersion1` |
+| 40f8071f `DeduplicationIndexTest`; 4dffe895 `LegacyRepeatTest`; be7e8c66 `GroupQueryRunnerTest` | Stricter: added cases and extracted helpers |
+| bac78a26 `UserCommandsTest`, `LoadRerunTest`, `BackpressureRetriesTest` | Stricter: two `@ExpectedFailure` marks are removed, and cases are added |
+| Tests and checkers pass a key to `encodeMessage`, or use `encodeVersion4Message` and `FENCE_BYTES` (f5efb8f2) | As strict. Version 4 objects keep the earlier rules' removal tests meaningful |
+| `LogChecker` follows a record edit once both objects hold it | As strict. The check of a deletion is stricter, because the trim must be in both objects |
+| `BucketChecker`, `BucketAudit` know `leader.copy`; `BucketChecker` excuses no log object while the record is damaged | As strict |
+| Random `LogDamage` damages one record object permanently and allows no error | Stricter for one object. No seed now loses or rolls back both; only scripted tests do (`OUTDATED_STREAM_RECORD_IS_REFUSED` from SEED to TEST). Acceptable |
+| `LogDamageTest`: record tests lose the copy too; the half-fenced slot must survive; expected failures became tests | As strict or stricter |
+| `LogRollbackTest`: the expected failure that demanded a refusal is replaced | Another criterion, and sufficient for B1: the acknowledged write is served, or the shard fails and the log keeps it. `failsShardWhoseManifestWouldSkipWrites` accepts a permanent failure, which the README's known issues should keep |
+| `LeaderFenceTest.replacedLeaderReportsNoRollback...` takes next_slot from the log | As strict: same assertion, and still `@DetectsRemoval` |
+| `FullStoreTest.deletesTruncatedFiles...` first waits for a deletion | As strict: setup only |
+| `LogReplayTest.gracefulMove...` waits 1.5 s | As strict: same assertion over a longer period |
+| `ShardTableTest.verificationFindsTheIntactKeyIndexOfAnotherFile` uses unsalted files | As strict for the verifier. `LostCacheWriteTest` covers salted files |
+| `ShardTableTest`: `KeyMemory` to `BaseFileMemory` | Slightly weaker: the same lower bound now applies to a larger estimate. Harmless while key bytes dominate |
+| `AttemptTest`, `JobGrpcServiceTest` expect version 5; `DamagedInputTest`, `LostCacheWriteTest`, `ModelShard` | As strict, with added cases |
+| `BulkCommitTest` helpers moved to `BulkScenario` | As strict: a comparison of lines shows no removed assertion |
+| `UNAPPLIED_BULK_ENTRY_STAYS_IN_LOG` moved to the commit-record test | As strict: the rule now guards only that record, and the begin test keeps its assertions |
+| `readsLaterRowsWhileMergeReplacesTheirFile` uses the coordinator's loop | As strict: same final assertion, and the commit must succeed |
+| `deleted_tenant_values_stay_in_cache.py` also finds masked values | As strict: it keeps the plain search and adds one |
+| `missing_log_stream_reports_invalid_token.py`: the control deletes the copy too | As strict: the trigger is unchanged |
