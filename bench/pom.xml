@@ -35,6 +35,10 @@
       <artifactId>duckdb_jdbc</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.mergepool</groupId>
       <artifactId>mergepool-test-support</artifactId>
     </dependency>

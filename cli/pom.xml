@@ -95,10 +95,6 @@
       <scope>test</scope>
     </dependency>
     <dependency>
-      <groupId>org.postgresql</groupId>
-      <artifactId>postgresql</artifactId>
-    </dependency>
-    <dependency>
       <groupId>io.mergepool</groupId>
       <artifactId>mergepool-test-support</artifactId>
     </dependency>

@@ -15,7 +15,7 @@ final class CatalogScenarios {
         for (int index = 0; index < 50 && context.isRunning(); index++) {
             context.readResult("ALTER TABLE %s ADD COLUMN a%d DOUBLE".formatted(table.name(), index));
         }
-        context.runRequest("compaction", () -> context.client.requestCompaction(createReference(table), false));
+        context.requestCompaction(table, false);
         context.readResult("SELECT count(*) FROM " + table.name());
     }
 
@@ -46,7 +46,7 @@ final class CatalogScenarios {
         Table source = context.createTable(0, 4);
         context.loadRows(source, context.drawSize(100_000, 1_000_000), 0);
         context.readResult("INSERT INTO %s SELECT k, k %% 10000 FROM %s".formatted(table.name(), source.name()));
-        context.runRequest("compaction", () -> context.client.requestCompaction(createReference(table), true));
+        context.requestCompaction(table, true);
         context.repeatStep(
                 1,
                 number -> context.readResult("ALTER TABLE %s DROP PARTITION (x = %d)".formatted(table.name(), number)));
@@ -54,7 +54,7 @@ final class CatalogScenarios {
 
     /** Each call reads or asks every shard. */
     static void sendConcurrentAdminCalls(ScenarioContext context) throws InterruptedException {
-        TableReference table = createReference(context.createTable(1, context.drawSize(64, 1500)));
+        TableReference table = context.createReference(context.createTable(1, context.drawSize(64, 1500)));
         context.repeatStep(
                 context.drawSize(20, 400),
                 number -> context.runRequest("admin call", () -> {
@@ -64,12 +64,5 @@ final class CatalogScenarios {
                         context.singleNodeClient.callAdmin(AdminServiceGrpc.getGetManifestsMethod(), table);
                     }
                 }));
-    }
-
-    private static TableReference createReference(Table table) {
-        return TableReference.newBuilder()
-                .setTenantName(ScenarioContext.TENANT_NAME)
-                .setTableName(table.name())
-                .build();
     }
 }

@@ -57,9 +57,21 @@ public final class ExtremesCommand implements Callable<Integer> {
     private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(5);
     private static final Duration END_TIMEOUT = Duration.ofMinutes(10);
     private static final double MAX_MEMORY_ERROR = 0.2;
-    private static final int PHASE_COUNT = 3;
-    private static final List<String> FAILURE_PREFIXES =
-            List.of("INTERNAL", "CORRUPT_DATA", ScenarioContext.WRONG_RESULT_PREFIX);
+
+    /** Reservations may take the other 70%, so a node with more unreserved heap would exit when they are full. */
+    private static final double MAX_UNRESERVED_HEAP_FRACTION = 0.3;
+
+    /** Allows for the kill after a scenario, and for the check of its tables. */
+    private static final int MAX_KILL_SECONDS = 60;
+
+    private static final int MIN_NODE_COUNT = 3;
+    private static final int PHASE_COUNT = 4;
+    private static final List<String> FAILURE_PREFIXES = List.of(
+            "INTERNAL",
+            "CORRUPT_DATA",
+            ScenarioContext.WRONG_RESULT_PREFIX,
+            TableChecker.UNREADABLE_PREFIX,
+            PostgresScenarios.STARVED_PREFIX);
 
     @Mixin
     private LocalClusterOptions localOptions;
@@ -84,7 +96,8 @@ public final class ExtremesCommand implements Callable<Integer> {
             names = "--scenario",
             paramLabel = "NAME",
             split = ",",
-            description = "Run these in turn at their largest sizes, instead of random ones: ${COMPLETION-CANDIDATES}.")
+            description =
+                    "Run these in turn at their largest sizes, each followed by a kill, instead of random ones: ${COMPLETION-CANDIDATES}.")
     private List<Scenario> fixedScenarios = new ArrayList<>();
 
     @Option(names = "--scenario-seconds", paramLabel = "N", description = "Length of a scenario's load. Default: 30.")
@@ -96,17 +109,38 @@ public final class ExtremesCommand implements Callable<Integer> {
             description = "Time from the end of a takeover to the next kill. Default: 120.")
     private int killIntervalSeconds = 120;
 
+    @Option(names = "--storage-nodes", paramLabel = "N", description = "The size of the group, at least 3. Default: 3.")
+    private int storageNodeCount = MIN_NODE_COUNT;
+
+    @Option(
+            names = "--small-heaps",
+            description = "Give each node a heap of 1 GiB, and each executor one slot and 1 GiB.")
+    private boolean hasSmallHeaps;
+
+    @Option(names = "--stop-early", description = "End the run at the first exit of a process.")
+    private boolean stopsEarly;
+
     private final Map<Scenario, Multiset<String>> outcomes = new ConcurrentSkipListMap<>();
     private final List<MemorySample> memorySamples = new CopyOnWriteArrayList<>();
 
     /** The number of samples of the first phase, once it has ended. */
     private volatile int baseSampleCount = Integer.MAX_VALUE;
 
+    /** The samples for the medians. Those of phase 4 and of a kill after a load are mostly of idle nodes, and are left out. */
+    private final List<MemorySample> medianSamples = new CopyOnWriteArrayList<>();
+
+    private volatile boolean isInLastPhase;
+    private volatile boolean isCheckingTakeover;
+
     /** The ratios are those of reserved to measured memory, in the steady samples. */
     record MemoryComparison(
             int sampleCount, double minRatio, double medianRatio, double maxRatio, double accurateSampleFraction) {}
 
-    /** @param memory covers the first phase */
+    /**
+     * @param memory covers the first phase
+     * @param wholeRunMemory covers the first three phases, as {@code heap} does
+     * @param maxUnreservedHeapFraction the largest part of a node's heap limit that was live but not reserved, in a steady sample
+     */
     record Report(
             boolean passed,
             List<String> failures,
@@ -118,6 +152,7 @@ public final class ExtremesCommand implements Callable<Integer> {
             MemoryComparison memory,
             MemoryComparison wholeRunMemory,
             MemoryComparison heap,
+            double maxUnreservedHeapFraction,
             Map<String, Map<String, Integer>> outcomes,
             List<MemorySample> memorySamples) {}
 
@@ -129,22 +164,45 @@ public final class ExtremesCommand implements Callable<Integer> {
                     "Expected positive values: --duration-seconds=%d, --concurrent-scenarios=%d, --scenario-seconds=%d, --kill-interval-seconds=%d"
                             .formatted(durationSeconds, concurrentScenarioCount, scenarioSeconds, killIntervalSeconds));
         }
+        if (storageNodeCount < MIN_NODE_COUNT) {
+            throw new IllegalArgumentException(
+                    "Expected at least %d nodes: --storage-nodes=%d".formatted(MIN_NODE_COUNT, storageNodeCount));
+        }
         System.err.println("Seed " + seed);
-        // The nodes have the defaults of "cluster start". One replica keeps the bucket small enough for one disk.
-        try (BenchCluster benchCluster = localOptions.configureCluster(ClusterConfiguration.createBuilder()
-                .setBlobServerCount(1)
-                .setReplicaCount(1)
-                .setSchedulerCount(1)
-                .setMaxExecutorCount(2))) {
+        try (BenchCluster benchCluster = localOptions.configureCluster(createConfiguration())) {
             LocalCluster cluster = benchCluster.findLocalCluster().orElseThrow();
             cluster.start();
             cluster.createTenant(ScenarioContext.TENANT_NAME);
+            for (String tenantName : ScenarioContext.FURTHER_TENANT_NAMES) {
+                cluster.createTenant(tenantName);
+            }
             NodeKiller killer = new NodeKiller(cluster);
-            try (Neighbor neighbor =
-                    new Neighbor(cluster.listAddresses(Role.STORAGE_NODE), cluster.createTenant("neighbor"), killer)) {
+            try (Neighbor neighbor = new Neighbor(
+                    cluster.listAddresses(Role.STORAGE_NODE),
+                    cluster.listPostgresUris(),
+                    cluster.createTenant("neighbor"),
+                    killer)) {
                 return reportOptions.publishReport(runTenants(cluster, killer, neighbor));
             }
         }
+    }
+
+    /** The nodes have the defaults of "cluster start". One replica keeps the bucket small enough for one disk. */
+    private ClusterConfiguration.Builder createConfiguration() {
+        ClusterConfiguration.Builder builder = ClusterConfiguration.createBuilder()
+                .setStorageNodeCount(storageNodeCount)
+                .setBlobServerCount(1)
+                .setReplicaCount(1)
+                .setSchedulerCount(1)
+                .setMaxExecutorCount(2)
+                // The memory samples need ZGC, which a local cluster replaces on four CPUs or fewer.
+                .updateRole(Role.STORAGE_NODE, settings -> settings.addJvmOptions("-XX:+UseZGC"));
+        if (hasSmallHeaps) {
+            builder.setSlotsPerExecutor(1)
+                    .updateRole(Role.STORAGE_NODE, settings -> settings.addJvmOptions("-Xmx1g"))
+                    .updateRole(Role.EXECUTOR, settings -> settings.addJvmOptions("-Xmx1g"));
+        }
+        return builder;
     }
 
     private Report runTenants(LocalCluster cluster, NodeKiller killer, Neighbor neighbor)
@@ -155,7 +213,17 @@ public final class ExtremesCommand implements Callable<Integer> {
         AtomicBoolean isFinished = new AtomicBoolean();
         BooleanSupplier isRunning = () -> !isFinished.get();
         List<String> failures = new ArrayList<>();
+        ExecutorExits executorExits = new ExecutorExits();
         try (TaskGroup tasks = new TaskGroup()) {
+            tasks.startVirtualThread(() -> {
+                while (isRunning.getAsBoolean()) {
+                    executorExits.recordProcesses(cluster.listProcesses(Role.EXECUTOR));
+                    if (stopsEarly && !listUnplannedExits(killer, executorExits).isEmpty()) {
+                        throw new IllegalStateException("A process has exited, and --stop-early is set");
+                    }
+                    Thread.sleep(POLL_INTERVAL);
+                }
+            });
             tasks.startVirtualThread(() -> {
                 runPhases(cluster, killer, baseSequences);
                 isFinished.set(true);
@@ -171,7 +239,12 @@ public final class ExtremesCommand implements Callable<Integer> {
             failures.add("The run ended early: " + error);
         }
         failures.addAll(findOutOfMemoryErrors(cluster));
-        return createReport(killer, neighbor.createResult(), failures);
+        return createReport(killer, listUnplannedExits(killer, executorExits), neighbor.createResult(), failures);
+    }
+
+    private static List<String> listUnplannedExits(NodeKiller killer, ExecutorExits executorExits) throws IOException {
+        return Stream.concat(killer.unplannedExits.stream(), executorExits.listUnplannedExits().stream())
+                .toList();
     }
 
     /** Covers every role, and executors that the scheduler has replaced. */
@@ -195,13 +268,13 @@ public final class ExtremesCommand implements Callable<Integer> {
         if (!fixedScenarios.isEmpty()) {
             runThreads(List.of(() -> {
                 for (Scenario scenario : fixedScenarios) {
-                    runScenario(cluster, killer, scenario, null);
+                    runScenario(cluster, killer, scenario, null, true);
                 }
             }));
             return;
         }
-        runPhase(cluster, killer, baseSequences);
-        baseSampleCount = memorySamples.size();
+        runPhase(cluster, killer, baseSequences, false);
+        baseSampleCount = medianSamples.size();
         SplittableRandom random = new SplittableRandom(seed);
         runEachOnce(
                 cluster,
@@ -209,6 +282,8 @@ public final class ExtremesCommand implements Callable<Integer> {
                 ScenarioSequence.shuffleScenarios(Scenario.ADDITIONAL, random),
                 concurrentScenarioCount);
         runEachOnce(cluster, killer, ScenarioSequence.shuffleScenarios(Scenario.PAUSING, random), 1);
+        isInLastPhase = true;
+        runPhase(cluster, killer, List.of(ScenarioSequence.shuffleScenariosBeforeKills(random).stream()), true);
     }
 
     private void runEachOnce(LocalCluster cluster, NodeKiller killer, List<Selection> selections, int threadCount)
@@ -219,11 +294,13 @@ public final class ExtremesCommand implements Callable<Integer> {
                 killer,
                 Stream.generate(() -> Stream.generate(queue::poll).takeWhile(Objects::nonNull))
                         .limit(threadCount)
-                        .toList());
+                        .toList(),
+                false);
     }
 
     /** Runs each sequence on a thread, which starts scenarios for at most {@link #durationSeconds}. */
-    private void runPhase(LocalCluster cluster, NodeKiller killer, List<Stream<Selection>> sequences)
+    private void runPhase(
+            LocalCluster cluster, NodeKiller killer, List<Stream<Selection>> sequences, boolean killsAfterLoad)
             throws InterruptedException {
         runThreads(sequences.stream()
                 .map(Stream::iterator)
@@ -231,7 +308,7 @@ public final class ExtremesCommand implements Callable<Integer> {
                     Stopwatch stopwatch = Stopwatch.createStarted();
                     while (stopwatch.elapsed().toSeconds() < durationSeconds && sequence.hasNext()) {
                         Selection selection = sequence.next();
-                        runScenario(cluster, killer, selection.scenario(), selection.random());
+                        runScenario(cluster, killer, selection.scenario(), selection.random(), killsAfterLoad);
                     }
                 })
                 .toList());
@@ -248,17 +325,32 @@ public final class ExtremesCommand implements Callable<Integer> {
     }
 
     private Duration getPhaseTimeout() {
-        return END_TIMEOUT.plusSeconds(durationSeconds + 3L * scenarioSeconds * fixedScenarios.size());
+        return END_TIMEOUT.plusSeconds(
+                durationSeconds + (3L * scenarioSeconds + MAX_KILL_SECONDS) * fixedScenarios.size());
     }
 
     private void runScenario(
-            LocalCluster cluster, NodeKiller killer, Scenario scenario, @Nullable SplittableRandom random)
+            LocalCluster cluster,
+            NodeKiller killer,
+            Scenario scenario,
+            @Nullable SplittableRandom random,
+            boolean killsAfterLoad)
             throws IOException, InterruptedException {
         System.err.println(LocalTime.now(ZoneOffset.UTC) + " Starting " + scenario);
+        isCheckingTakeover = false;
         Multiset<String> counts = outcomes.computeIfAbsent(scenario, _ -> ConcurrentHashMultiset.create());
-        try (ScenarioContext context =
-                new ScenarioContext(cluster, killer, random, Duration.ofSeconds(scenarioSeconds), counts)) {
-            scenario.action.runScenario(context);
+        try (ScenarioContext context = new ScenarioContext(
+                ScenarioContext.TENANT_NAME, cluster, killer, random, Duration.ofSeconds(scenarioSeconds), counts)) {
+            try {
+                scenario.action.runScenario(context);
+            } catch (MergepoolException error) {
+                counts.add(ScenarioContext.describeError(error));
+            }
+            if (killsAfterLoad) {
+                isCheckingTakeover = true;
+                killer.killNodesAfterLoad();
+                context.checkTables();
+            }
         } catch (MergepoolException error) {
             counts.add(ScenarioContext.describeError(error));
         }
@@ -284,7 +376,11 @@ public final class ExtremesCommand implements Callable<Integer> {
             ProcessStatus node = nodes.get(sampleIndex % nodes.size());
             try {
                 if (node.isRunning()) {
-                    memorySamples.add(MemorySample.measureNode(node));
+                    MemorySample sample = MemorySample.measureNode(node);
+                    memorySamples.add(sample);
+                    if (!isInLastPhase && !isCheckingTakeover) {
+                        medianSamples.add(sample);
+                    }
                 }
             } catch (IOException error) {
                 System.err.println("No memory sample of " + node.name() + ": " + error.getMessage());
@@ -292,8 +388,9 @@ public final class ExtremesCommand implements Callable<Integer> {
         }
     }
 
-    private Report createReport(NodeKiller killer, Neighbor.Result neighbor, List<String> failures) {
-        failures.addAll(killer.unplannedExits);
+    private Report createReport(
+            NodeKiller killer, List<String> unplannedExits, Neighbor.Result neighbor, List<String> failures) {
+        failures.addAll(unplannedExits);
         neighbor.failedAttempts()
                 .forEach((error, count) ->
                         failures.add("%d requests of the neighbor failed with %s".formatted(count, error)));
@@ -308,24 +405,31 @@ public final class ExtremesCommand implements Callable<Integer> {
                     .forEach(outcome -> failures.add(scenario + " failed with " + outcome));
         });
         List<MemorySample> baseSamples =
-                memorySamples.stream().limit(baseSampleCount).toList();
+                medianSamples.stream().limit(baseSampleCount).toList();
         MemoryComparison memory = compareMemory(baseSamples, MemorySample::computeTotalRatio);
-        MemoryComparison wholeRunMemory = compareMemory(memorySamples, MemorySample::computeTotalRatio);
-        MemoryComparison heap = compareMemory(memorySamples, MemorySample::computeHeapRatio);
+        MemoryComparison wholeRunMemory = compareMemory(medianSamples, MemorySample::computeTotalRatio);
+        MemoryComparison heap = compareMemory(medianSamples, MemorySample::computeHeapRatio);
         checkMedianRatio(memory, "measured memory", failures);
         checkMedianRatio(wholeRunMemory, "measured memory in the whole run", failures);
         checkMedianRatio(heap, "live heap", failures);
+        double maxUnreservedHeapFraction = compareMemory(memorySamples, MemorySample::computeUnreservedHeapFraction)
+                .maxRatio();
+        if (maxUnreservedHeapFraction > MAX_UNRESERVED_HEAP_FRACTION) {
+            failures.add("A node's live heap exceeded its reservations by %.2f of the heap limit"
+                    .formatted(maxUnreservedHeapFraction));
+        }
         return new Report(
                 failures.isEmpty(),
                 failures,
                 seed,
                 killer.getKillCount(),
                 killer.getTakeoverSeconds(),
-                killer.unplannedExits.size(),
+                unplannedExits.size(),
                 neighbor,
                 memory,
                 wholeRunMemory,
                 heap,
+                maxUnreservedHeapFraction,
                 counts,
                 memorySamples);
     }

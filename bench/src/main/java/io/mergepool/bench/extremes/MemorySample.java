@@ -24,6 +24,7 @@ import java.util.regex.Pattern;
  * @param reservedBytes by use, as the mean of the values before and after the measurement
  * @param liveHeapBytes the size of the reachable objects
  * @param directBytes the direct memory that is allocated, with the unused parts of Netty's chunks
+ * @param maxHeapBytes the heap limit
  * @param isSteady whether the reserved total changed by less than a tenth during the measurement
  */
 record MemorySample(
@@ -32,11 +33,14 @@ record MemorySample(
         Map<String, Long> reservedBytes,
         long liveHeapBytes,
         long directBytes,
+        long maxHeapBytes,
         boolean isSteady) {
     private static final Pattern RESERVED_BYTES =
             Pattern.compile("mergepool_memory_reserved_bytes\\{.*use=\"(\\w+)\"} (\\S+)");
     private static final Pattern DIRECT_BYTES =
             Pattern.compile("jvm_buffer_total_capacity_bytes\\{id=\"direct\"} (\\S+)");
+    private static final Pattern MAX_HEAP_BYTES =
+            Pattern.compile("jvm_memory_max_bytes\\{area=\"heap\",id=\"ZGC Old Generation\"} (\\S+)");
     private static final Pattern LIVE_MEBIBYTES = Pattern.compile("([YO]): +Live: +- +(\\d+)M");
     private static final String OLD_GENERATION_START = "O: Old Generation\n";
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
@@ -75,6 +79,7 @@ record MemorySample(
                 reservedBytes,
                 liveHeapBytes,
                 (parseNumber(DIRECT_BYTES, before) + parseNumber(DIRECT_BYTES, after)) / 2,
+                parseNumber(MAX_HEAP_BYTES, after),
                 Math.abs(parseReservedTotal(after) / parseReservedTotal(before) - 1) < 0.1);
     }
 
@@ -136,6 +141,15 @@ record MemorySample(
     }
 
     double computeHeapRatio() {
-        return (double) (sumReservedBytes() - reservedBytes.getOrDefault("network", 0L)) / liveHeapBytes;
+        return (double) sumReservedHeapBytes() / liveHeapBytes;
+    }
+
+    /** Returns the part of the heap limit that live objects take beyond the reservations. */
+    double computeUnreservedHeapFraction() {
+        return (double) (liveHeapBytes - sumReservedHeapBytes()) / maxHeapBytes;
+    }
+
+    private long sumReservedHeapBytes() {
+        return sumReservedBytes() - reservedBytes.getOrDefault("network", 0L);
     }
 }

@@ -42,8 +42,8 @@ final class Neighbor implements AutoCloseable {
     private long maxLatencyMillis;
 
     /** Returns after the neighbor's first request. */
-    Neighbor(List<String> addresses, String token, NodeKiller killer) throws IOException {
-        this.process = NeighborProcess.startProcess(addresses, token);
+    Neighbor(List<String> addresses, List<String> postgresUris, String token, NodeKiller killer) throws IOException {
+        this.process = NeighborProcess.startProcess(addresses, postgresUris, token);
         this.output = process.inputReader(UTF_8);
         this.killer = killer;
         readOutcome();

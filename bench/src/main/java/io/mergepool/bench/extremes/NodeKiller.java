@@ -1,5 +1,6 @@
 package io.mergepool.bench.extremes;
 
+import io.mergepool.bench.run.ProcessFaults;
 import io.mergepool.cluster.LocalCluster;
 import io.mergepool.cluster.ProcessStatus;
 import io.mergepool.cluster.Role;
@@ -15,10 +16,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 
-/** Kills, restarts and pauses processes, one fault at a time, and notices the nodes that exit by themselves. */
+/** Kills, restarts and pauses processes, one fault at a time, and notices the servers that exit by themselves. */
 final class NodeKiller {
     /** Longer than the lease, so that the other nodes take over the shards. */
     private static final Duration DOWNTIME = Duration.ofSeconds(12);
@@ -26,7 +29,7 @@ final class NodeKiller {
     /** Lets a resumed node notice that its lease has expired, before which it still reports that it is ready. */
     private static final Duration RESUME_DELAY = Duration.ofSeconds(2);
 
-    final List<String> unplannedExits = new ArrayList<>();
+    final List<String> unplannedExits = new CopyOnWriteArrayList<>();
 
     private final LocalCluster cluster;
 
@@ -35,6 +38,9 @@ final class NodeKiller {
 
     /** The end of a running pause is {@link Instant#MAX}. */
     private final NavigableMap<Instant, Instant> pauseEndsByStart = new ConcurrentSkipListMap<>();
+
+    private int randomKillCount;
+    private int killAfterLoadCount;
 
     NodeKiller(LocalCluster cluster) {
         this.cluster = cluster;
@@ -67,13 +73,32 @@ final class NodeKiller {
                 .sum();
     }
 
-    /** Kills one node, and in turn two or all three of them. */
+    /** Kills one node, and in turn two or all of them. */
     synchronized void killNodes(SplittableRandom random) throws IOException, InterruptedException {
-        List<String> names = new ArrayList<>(cluster.listProcesses(Role.STORAGE_NODE).stream()
-                .map(ProcessStatus::name)
-                .toList());
+        List<String> names = new ArrayList<>(listNodeNames());
         Collections.shuffle(names, random);
-        List<String> killedNames = names.subList(0, List.of(2, 1, 3, 1).get(getKillCount() % 4));
+        restartNodes(names.subList(0, List.of(2, 1, names.size(), 1).get(randomKillCount++ % 4)));
+    }
+
+    /** Kills in turn a log leader, so that the others take over, and all nodes. */
+    synchronized void killNodesAfterLoad() throws IOException, InterruptedException {
+        Optional<ProcessStatus> leader = killAfterLoadCount++ % 2 == 0
+                ? cluster.listProcesses(Role.STORAGE_NODE).stream()
+                        .filter(ProcessFaults::isLeader)
+                        .findFirst()
+                : Optional.empty();
+        restartNodes(leader.map(node -> List.of(node.name())).orElseGet(this::listNodeNames));
+    }
+
+    private List<String> listNodeNames() {
+        return cluster.listProcesses(Role.STORAGE_NODE).stream()
+                .map(ProcessStatus::name)
+                .toList();
+    }
+
+    private void restartNodes(List<String> killedNames) throws IOException, InterruptedException {
+        // The kill would hide an earlier exit.
+        restartExitedNodes();
         System.err.println(LocalTime.now(ZoneOffset.UTC) + " Killing " + killedNames);
         Instant start = Instant.now().truncatedTo(ChronoUnit.MILLIS);
         takeoverEndsByStart.put(start, Instant.MAX);
@@ -104,8 +129,8 @@ final class NodeKiller {
     }
 
     synchronized void restartExitedNodes() throws IOException, InterruptedException {
-        List<String> names = cluster.listProcesses(Role.STORAGE_NODE).stream()
-                .filter(node -> !node.isRunning())
+        List<String> names = cluster.listProcesses().stream()
+                .filter(server -> !server.isRunning())
                 .map(ProcessStatus::name)
                 .toList();
         for (String name : names) {

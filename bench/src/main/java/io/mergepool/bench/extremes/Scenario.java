@@ -61,7 +61,21 @@ enum Scenario {
     COMPRESSED_MESSAGES(UnauthenticatedScenarios::sendCompressedMessages),
     PIPELINED_STORE_REQUESTS(UnauthenticatedScenarios::pipelineStoreRequests),
     STORE_OUTAGE(context -> WriteScenarios.ingestDuringPause(context, Role.BLOB_SERVER)),
-    PAUSED_NODE(context -> WriteScenarios.ingestDuringPause(context, Role.STORAGE_NODE));
+    PAUSED_NODE(context -> WriteScenarios.ingestDuringPause(context, Role.STORAGE_NODE)),
+    WIDE_COPY_ROWS(PostgresScenarios::copyWideRows),
+    WIDE_RESULT_ROWS(PostgresScenarios::selectWideRows),
+    IDLE_TRANSACTIONS(PostgresScenarios::leaveTransactionsIdle),
+    BULK_COPY(PostgresScenarios::copyManyRows),
+    BULK_LONG_KEYS(BulkScenarios::ingestLongKeys),
+    BULK_LATE_VERSIONS(BulkScenarios::ingestBesideLateVersions),
+    BULK_WIDE_SORT(BulkScenarios::insertUnorderedWideRows),
+    BULK_WIDE_METADATA(BulkScenarios::insertOrderedWideRows),
+    BULK_LARGE_ROWS(BulkScenarios::mergeLargeRows),
+    GROUP_INGESTS(GroupScenarios::ingestThroughAllNodes),
+    MIXED_LOG_SLOTS(GroupScenarios::writeSmallAndLargeSlots),
+    WIDE_SHARD_COLUMNS(GroupScenarios::addColumnsToWideShards),
+    WIDE_SHARD_WRITES(GroupScenarios::writeToWideShards),
+    UNRESOLVED_PAGES(GroupScenarios::countUnresolvedRows);
 
     /** Those of release 0.2.0. A change of this list changes what every seed selects. */
     static final List<Scenario> BASE = List.copyOf(EnumSet.range(WIDE_TABLE, VERSIONED_WRITES));
@@ -70,6 +84,9 @@ enum Scenario {
 
     /** These run alone, because a pause makes the neighbor's requests fail, which would hide another scenario's effect. */
     static final List<Scenario> PAUSING = List.of(STORE_OUTAGE, PAUSED_NODE);
+
+    /** These run alone, and each is followed by a kill of nodes while its tables exist. */
+    static final List<Scenario> BEFORE_KILL = List.copyOf(EnumSet.range(WIDE_COPY_ROWS, UNRESOLVED_PAGES));
 
     interface Action {
         void runScenario(ScenarioContext context) throws IOException, InterruptedException;

@@ -18,10 +18,12 @@ import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.TlsSettings;
 import io.mergepool.protocol.AdminServiceGrpc;
+import io.mergepool.protocol.TableReference;
 import io.mergepool.protocol.TenantUpdate;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
@@ -43,12 +45,17 @@ import org.jspecify.annotations.Nullable;
 /** The random numbers, tables, threads and streams of one run of a {@link Scenario}. Closing it drops the tables. */
 final class ScenarioContext implements AutoCloseable {
     static final String TENANT_NAME = "extreme";
+
+    /** The tenants of the scenarios that exceed what one tenant may have. */
+    static final List<String> FURTHER_TENANT_NAMES = List.of("extreme-2", "extreme-3", "extreme-4", "extreme-5");
+
     static final String WRONG_RESULT_PREFIX = "WRONG_RESULT";
 
     /** Below the limit of 64 MiB by enough for Arrow's headers and padding. */
     static final int MAX_BATCH_BYTES = 60 << 20;
 
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration TABLE_CHECK_TIMEOUT = Duration.ofMinutes(2);
     private static final AtomicInteger LAST_TABLE_NUMBER = new AtomicInteger();
 
     /** A table with the BIGINT column k and the VARCHAR columns c0, c1 and so on. */
@@ -59,6 +66,10 @@ final class ScenarioContext implements AutoCloseable {
     /** Sends every request to the same node. */
     final MergepoolClient singleNodeClient;
 
+    /** Checks the tables that this context has created. */
+    final TableChecker tableChecker;
+
+    private final String tenantName;
     private final String nodeAddress;
 
     private final LocalCluster cluster;
@@ -70,6 +81,7 @@ final class ScenarioContext implements AutoCloseable {
     private final Multiset<String> outcomes;
     private final Queue<Table> tables = new ConcurrentLinkedQueue<>();
     private final Deque<Runnable> cleanups = new ConcurrentLinkedDeque<>();
+    private final List<ScenarioContext> furtherTenants = new ArrayList<>();
     private volatile long deadlineNanos;
 
     /**
@@ -78,17 +90,21 @@ final class ScenarioContext implements AutoCloseable {
      * @param outcomes counts the outcomes of the requests; thread-safe
      */
     ScenarioContext(
+            String tenantName,
             LocalCluster cluster,
             NodeKiller killer,
             @Nullable SplittableRandom random,
             Duration duration,
             Multiset<String> outcomes) {
+        this.tenantName = tenantName;
         this.cluster = cluster;
         this.killer = killer;
         this.random = random;
         this.duration = duration;
         this.outcomes = outcomes;
-        tableClient = cluster.connect(cluster.loadTenantToken(TENANT_NAME));
+        tableClient = cluster.connect(cluster.loadTenantToken(tenantName));
+        tableChecker = new TableChecker(
+                tableClient.withRetryTimeout(RETRY_TIMEOUT)::queryRows, TABLE_CHECK_TIMEOUT, outcomes::add);
         adminClient = tableClient.withToken(cluster.getSecrets().adminToken());
         List<String> addresses = cluster.listAddresses(Role.STORAGE_NODE);
         nodeAddress = addresses.get(random == null ? 0 : random.nextInt(addresses.size()));
@@ -99,8 +115,35 @@ final class ScenarioContext implements AutoCloseable {
 
     /** Returns a client with a connection of its own, which stays open until the scenario ends. */
     MergepoolClient connectToSingleNode() {
-        MergepoolClient newClient = countRetries(MergepoolClient.connect(
-                List.of(nodeAddress), cluster.loadTenantToken(TENANT_NAME), TlsSettings.DISABLED));
+        return connectToNode(nodeAddress);
+    }
+
+    List<MergepoolClient> connectToEachNode() {
+        return cluster.listAddresses(Role.STORAGE_NODE).stream()
+                .map(this::connectToNode)
+                .toList();
+    }
+
+    /** Returns a new connection to the PostgreSQL port of the first running node. The caller closes it. */
+    PostgresConnection connectToPostgres() {
+        return new PostgresConnection(cluster.listPostgresUris().getFirst(), cluster.loadTenantToken(tenantName));
+    }
+
+    /** Returns the context of the next of {@link #FURTHER_TENANT_NAMES}, which is checked and closed with this one. */
+    ScenarioContext addTenant() {
+        furtherTenants.add(new ScenarioContext(
+                FURTHER_TENANT_NAMES.get(furtherTenants.size()), cluster, killer, random, duration, outcomes));
+        return furtherTenants.getLast();
+    }
+
+    /** Runs {@code cleanup} when the scenario ends. */
+    void addCleanup(Runnable cleanup) {
+        cleanups.push(cleanup);
+    }
+
+    private MergepoolClient connectToNode(String address) {
+        MergepoolClient newClient = countRetries(
+                MergepoolClient.connect(List.of(address), cluster.loadTenantToken(tenantName), TlsSettings.DISABLED));
         cleanups.push(newClient::close);
         return newClient;
     }
@@ -180,7 +223,30 @@ final class ScenarioContext implements AutoCloseable {
         Table table = new Table("t" + LAST_TABLE_NUMBER.incrementAndGet(), textColumnCount);
         tables.add(table);
         tableClient.execute("CREATE TABLE IF NOT EXISTS " + table.name + " " + definition);
+        tableChecker.addTable(table.name);
         return table;
+    }
+
+    /** Submits the merges of {@code table}'s delta files, or of all its files if {@code isFull}. */
+    void requestCompaction(Table table, boolean isFull) {
+        runRequest("compaction", () -> client.requestCompaction(createReference(table), isFull));
+    }
+
+    /** Waits until {@code table}'s delta files are merged. */
+    void compactTable(Table table) throws InterruptedException {
+        try {
+            tableClient.compactTable(createReference(table), false, _ -> {});
+            outcomes.add("OK: completed compaction");
+        } catch (MergepoolException error) {
+            outcomes.add(describeError(error));
+        }
+    }
+
+    TableReference createReference(Table table) {
+        return TableReference.newBuilder()
+                .setTenantName(tenantName)
+                .setTableName(table.name)
+                .build();
     }
 
     /** Upserts the keys from {@code firstKey} on. Rows share their text unless {@code hasDistinctValues}. */
@@ -226,6 +292,19 @@ final class ScenarioContext implements AutoCloseable {
         return rows;
     }
 
+    /** Replaces every value of {@code column} with text that does not compress. */
+    static void fillWithRandomText(VarCharVector column, int valueBytes) {
+        int rowCount = column.getValueCount();
+        column.allocateNew((long) rowCount * valueBytes, rowCount);
+        SplittableRandom random = new SplittableRandom(rowCount);
+        byte[] bytes = new byte[valueBytes / 4 * 3];
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            random.nextBytes(bytes);
+            column.set(rowIndex, Base64.getEncoder().encode(bytes));
+        }
+        column.setValueCount(rowCount);
+    }
+
     /** Loads the keys below {@code rowCount}, as far as the deadline allows, and then resets the deadline. */
     void loadRows(Table table, int rowCount, int valueBytes) throws InterruptedException {
         int batchRowCount = Math.min(rowCount, (8 << 20) / (8 + table.textColumnCount * (valueBytes + 4)));
@@ -249,6 +328,17 @@ final class ScenarioContext implements AutoCloseable {
             tableClient.ingest(table.name, rows);
         }
         resetDeadline();
+    }
+
+    /** Upserts the column k of the keys below {@code rowCount}. Throws as {@link #loadAcknowledgedRows} does. */
+    void loadAcknowledgedKeys(Table table, int rowCount) {
+        int batchRowCount = 250_000;
+        for (int key = 0; key < rowCount; key += batchRowCount) {
+            try (VectorSchemaRoot rows =
+                    createRows(client.getAllocator(), 0, key, Math.min(batchRowCount, rowCount - key), 0, true)) {
+                tableClient.ingest(table.name, rows);
+            }
+        }
     }
 
     void checkResult(String sql, long expected) {
@@ -288,14 +378,14 @@ final class ScenarioContext implements AutoCloseable {
     /** Returns a source of ingests to one node that stay unfinished until the scenario ends. */
     UnfinishedIngests connectUnfinishedIngests() {
         UnfinishedIngests ingests = new UnfinishedIngests(
-                nodeAddress, cluster.loadTenantToken(TENANT_NAME), error -> outcomes.add(describeError(error)));
+                nodeAddress, cluster.loadTenantToken(tenantName), error -> outcomes.add(describeError(error)));
         cleanups.push(ingests::close);
         return ingests;
     }
 
     /** Returns a channel to one node with the tenant's token, which stays open until the scenario ends. */
     ManagedChannel openChannel() {
-        return openChannel(cluster.loadTenantToken(TENANT_NAME));
+        return openChannel(cluster.loadTenantToken(tenantName));
     }
 
     ManagedChannel openChannel(@Nullable String token) {
@@ -332,11 +422,11 @@ final class ScenarioContext implements AutoCloseable {
         setCompactionPaused(true);
     }
 
-    private void setCompactionPaused(boolean isPaused) {
+    void setCompactionPaused(boolean isPaused) {
         adminClient.callAdmin(
                 AdminServiceGrpc.getUpdateTenantMethod(),
                 TenantUpdate.newBuilder()
-                        .setTenantName(TENANT_NAME)
+                        .setTenantName(tenantName)
                         .setIsCompactionPaused(isPaused)
                         .build());
     }
@@ -361,10 +451,27 @@ final class ScenarioContext implements AutoCloseable {
         }
     }
 
+    /** Ends the open streams and the pause of compaction, and then checks the tables of all tenants of the scenario. */
+    void checkTables() throws InterruptedException {
+        runCleanups();
+        tableChecker.checkTables();
+        for (ScenarioContext tenant : furtherTenants) {
+            tenant.tableChecker.checkTables();
+        }
+    }
+
+    private void runCleanups() {
+        furtherTenants.forEach(ScenarioContext::runCleanups);
+        for (Runnable cleanup = cleanups.poll(); cleanup != null; cleanup = cleanups.poll()) {
+            cleanup.run();
+        }
+    }
+
     @Override
     public void close() {
         try (tableClient) {
-            cleanups.forEach(Runnable::run);
+            furtherTenants.forEach(ScenarioContext::close);
+            runCleanups();
             for (Table table : tables) {
                 runRequest("drop", () -> tableClient.execute("DROP TABLE IF EXISTS " + table.name));
             }

@@ -2,6 +2,7 @@ package io.mergepool.bench.extremes;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -19,6 +20,14 @@ final class ScenarioSequence {
                 .map(split -> new SplittableRandom(split.nextLong()))
                 .map(threadRandom -> Stream.generate(() -> new Selection(
                         Scenario.BASE.get(threadRandom.nextInt(Scenario.BASE.size())), threadRandom.split())))
+                .toList();
+    }
+
+    /** Returns every scenario once, starting with those that no other phase runs. */
+    static List<Selection> shuffleScenariosBeforeKills(SplittableRandom random) {
+        List<Scenario> others = List.copyOf(EnumSet.complementOf(EnumSet.copyOf(Scenario.BEFORE_KILL)));
+        return Stream.of(Scenario.BEFORE_KILL, others)
+                .flatMap(scenarios -> shuffleScenarios(scenarios, random).stream())
                 .toList();
     }
 

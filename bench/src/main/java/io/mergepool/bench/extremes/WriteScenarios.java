@@ -103,7 +103,7 @@ final class WriteScenarios {
     }
 
     /** Sending a vector changes the indexes of its buffers, so each thread needs its own view of them. */
-    private static VectorSchemaRoot shareRows(VectorSchemaRoot rows) {
+    static VectorSchemaRoot shareRows(VectorSchemaRoot rows) {
         synchronized (rows) {
             return rows.slice(0, rows.getRowCount() - 1);
         }

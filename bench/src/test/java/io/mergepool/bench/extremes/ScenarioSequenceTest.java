@@ -33,8 +33,19 @@ class ScenarioSequenceTest {
 
     @Test
     void assignsEveryScenarioToOnePhase() {
-        assertThat(Iterables.concat(Scenario.BASE, Scenario.ADDITIONAL, Scenario.PAUSING))
+        assertThat(Iterables.concat(Scenario.BASE, Scenario.ADDITIONAL, Scenario.PAUSING, Scenario.BEFORE_KILL))
                 .containsExactlyInAnyOrder(Scenario.values());
+    }
+
+    @Test
+    void selectsEveryScenarioOnceBeforeAKill() {
+        List<Scenario> scenarios = ScenarioSequence.shuffleScenariosBeforeKills(new SplittableRandom(1)).stream()
+                .map(Selection::scenario)
+                .toList();
+
+        assertThat(scenarios).containsExactlyInAnyOrder(Scenario.values());
+        assertThat(scenarios.subList(0, Scenario.BEFORE_KILL.size()))
+                .containsExactlyInAnyOrderElementsOf(Scenario.BEFORE_KILL);
     }
 
     @Test
