@@ -2,7 +2,14 @@
 
 **Found by:** a model tester. An `UPDATE` of 1 s failed at its query timeout while another client dropped an empty partition every 0.1 s.
 
-**Cause:** A drop conflicts with every statement on its table, but waits for no priority. A statement that the table's `generation`
-refuses gets no priority either, and its new plan starts a new `ConflictPolicy`.
+**Cause:** A drop conflicts with every statement on its table, but waited for no priority. A statement that the table's `generation`
+refused got no priority either, and its new plan started a new `ConflictPolicy`.
 
-**Open.** `RepeatedDropTest.commitsStatementWithSecondEvaluation` is an expected failure.
+**Fix:** A statement that is refused after a drop on one of its tables gets priority, also if it needs a new plan, and the next drops of those
+tables wait for it. All plans of a statement share one `ConflictPolicy`. Other priorities delay no drop, so a drop waits only for statements
+that had begun before the previous drop, and cannot starve in turn. In the case, an `UPDATE` that took 4.8 s alone committed after 10.0 s.
+
+**Cost:** A drop may wait for the repeated evaluations of such statements, or for the expiry of their priority.
+
+**Test:** `RepeatedDropTest.commitsStatementWithSecondEvaluation`, which failed without the fix, its variant without a catalog precondition, and
+`logsDropOncePriorityOfAbandonedStatementHasExpired`. A bulk commit is refused by the same code, but no test runs one beside repeated drops.

@@ -27,6 +27,7 @@ public final class ConflictPolicy {
     private final long statementId;
     private final boolean mayInsertKeys;
     private int conflictCount;
+    private int outdatedPlanCount;
     private boolean wasShort;
 
     /**
@@ -51,7 +52,7 @@ public final class ConflictPolicy {
         }
         Duration priority = MIN_PRIORITY
                 .plus(evaluationTime.multipliedBy(2))
-                .multipliedBy(1L << Math.min(conflictCount, MAX_DOUBLING_COUNT));
+                .multipliedBy(1L << Math.min(conflictCount + outdatedPlanCount, MAX_DOUBLING_COUNT));
         BlindWriteRule asOfRule = mayInsertKeys ? BlindWriteRule.SKIP_UPSERTED_KEYS : BlindWriteRule.SKIP_READ_KEYS;
         return reads.toBuilder()
                 .setStatementId(statementId)
@@ -66,12 +67,17 @@ public final class ConflictPolicy {
         conflictCount++;
     }
 
+    /** Call it after an error with the reason STALE_CATALOG. If a partition drop has caused that, the statement has priority. */
+    public void recordOutdatedPlan() {
+        outdatedPlanCount++;
+    }
+
     /**
      * Returns the read set of a record without rows that ends the statement's priority before its expiry. Send it if the current
      * evaluation fails or needs no record.
      */
     public Optional<ReadSet> createRelease() {
-        return conflictCount == 0
+        return conflictCount + outdatedPlanCount == 0
                 ? Optional.empty()
                 : Optional.of(ReadSet.newBuilder().setStatementId(statementId).build());
     }

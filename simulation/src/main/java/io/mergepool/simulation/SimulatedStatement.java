@@ -117,8 +117,7 @@ final class SimulatedStatement {
     CompletableFuture<CommitOutcome> executeStatement(Duration evaluationTime) {
         return evaluateStatement(evaluationTime)
                 .thenCompose(this::commitRequest)
-                .exceptionallyCompose(error -> isConflict(error)
-                                || GrpcErrors.toMergepoolException(error).getReason() == ErrorReason.STALE_CATALOG
+                .exceptionallyCompose(error -> isConflict(error) || isPlanOutdated(error)
                         ? executeStatement(evaluationTime)
                         : CompletableFuture.failedFuture(error));
     }
@@ -203,12 +202,18 @@ final class SimulatedStatement {
                     if (error != null && isConflict(error)) {
                         cluster.simulator.recordEvent("statement conflict", "");
                         policy.recordConflict();
+                    } else if (error != null && isPlanOutdated(error)) {
+                        policy.recordOutdatedPlan();
                     }
                 });
     }
 
     private CompletableFuture<CommitOutcome> commitRecord(CommitRequest request) {
         return coordinator.host.commitRecord(streamIndex, request, _ -> {});
+    }
+
+    private static boolean isPlanOutdated(Throwable error) {
+        return GrpcErrors.toMergepoolException(error).getReason() == ErrorReason.STALE_CATALOG;
     }
 
     static boolean isConflict(Throwable error) {

@@ -2,13 +2,17 @@ package io.mergepool.simulation;
 
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
+import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.JobStatus;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
+import io.mergepool.testsupport.DetectsRemoval;
 import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
@@ -88,7 +92,6 @@ class RepeatedDropTest {
     }
 
     @Test
-    @ExpectedFailure("The drops of a table with few shards get hundreds of edits ahead of its owners")
     void pacesDropsUntilOwnerHasFlushed() {
         script.cluster.bucket.setFaultScript(request ->
                 request.operation() == Operation.PUT && request.key().endsWith("/manifest") ? Fault.HOLD : Fault.NONE);
@@ -99,8 +102,7 @@ class RepeatedDropTest {
         assertThat(dropCount).isBetween(1, 16);
     }
 
-    @Test
-    @ExpectedFailure("Each drop restarts the table's merges")
+    @DetectsRemoval(SafetyRule.TABLE_EDITS_PAUSE_FOR_MERGES)
     void installsShortMergeBetweenDrops() {
         repeatDrops(DROP_INTERVAL);
 
@@ -108,21 +110,75 @@ class RepeatedDropTest {
     }
 
     @Test
-    @ExpectedFailure("Each drop restarts the table's merges")
+    void boundsTombstonesOfFileWhileDropsRepeat() {
+        repeatDrops(Duration.ZERO);
+
+        while (dropCount < 300) {
+            script.upsertRows(dropCount, 1);
+            tryMerge(Duration.ZERO);
+            simulator.advanceTime(POLL_INTERVAL);
+            assertThat(script.getManifest().getFilesList()).allMatch(file -> file.getDroppedPartitionsCount() <= 128);
+        }
+        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
+    }
+
+    @Test
+    void continuesDropsWhileQueuedMergeHasNoExecutor() {
+        repeatDrops(Duration.ZERO);
+
+        for (int round = 0; round < 4; round++) {
+            int earlierDropCount = dropCount;
+            simulator.advanceTime(Duration.ofSeconds(6));
+            assertThat(dropCount).isGreaterThan(earlierDropCount);
+        }
+    }
+
+    @Test
+    @ExpectedFailure("Each drop restarts the table's merges, and waits at most 5 s for them")
     void installsMergeThatIsLongerThanDropInterval() {
         repeatDrops(Duration.ofSeconds(20));
 
         assertMergeIsInstalled(Duration.ofSeconds(30), Duration.ofMinutes(3));
     }
 
-    @Test
-    @ExpectedFailure("A drop does not wait for the statement that the previous drop has refused")
+    @DetectsRemoval(SafetyRule.DROP_WAITS_FOR_REFUSED_STATEMENT)
     void commitsStatementWithSecondEvaluation() {
+        assertSecondEvaluationCommits(createUpdate(), Duration.ofSeconds(8));
+    }
+
+    /** The leader refuses this one for a conflict, and the drop waits for longer than the timeout of the log. */
+    @Test
+    void commitsLongStatementWithoutCatalogPreconditionWithSecondEvaluation() {
+        assertSecondEvaluationCommits(
+                new SimulatedStatement(script.cluster, script.owner, List.of(SHARD), false, _ -> {
+                    evaluationCount++;
+                    return Map.of(SHARD, script.createUpserts(2, 1));
+                }),
+                Duration.ofSeconds(70));
+    }
+
+    @Test
+    void logsDropOncePriorityOfAbandonedStatementHasExpired() {
+        SimulatedStatement update = createUpdate();
+        CommitRequest request = simulator.waitForResult(update.evaluateStatement(Duration.ofSeconds(1)));
+        simulator.waitForResult(dropNextDay());
+        assertThatThrownBy(() -> simulator.waitForResult(update.commitRequest(request)))
+                .hasMessageContaining("were removed during the statement");
+
+        CompletableFuture<?> drop = dropNextDay();
+
+        assertThat(simulator.runUntil(drop::isDone, Duration.ofSeconds(1))).isFalse();
+        simulator.advanceTime(Duration.ofSeconds(2));
+        assertThat(drop).isCompleted();
+    }
+
+    private void assertSecondEvaluationCommits(SimulatedStatement statement, Duration evaluationTime) {
         repeatDrops(DROP_INTERVAL);
 
-        CompletableFuture<?> update = createUpdate().executeStatement(Duration.ofSeconds(8));
+        CompletableFuture<?> update = statement.executeStatement(evaluationTime);
 
-        assertThat(simulator.runUntil(update::isDone, Duration.ofSeconds(30))).isTrue();
+        assertThat(simulator.runUntil(update::isDone, evaluationTime.multipliedBy(3)))
+                .isTrue();
         simulator.waitForResult(update);
         assertThat(evaluationCount).isEqualTo(2);
         int earlierDropCount = dropCount;

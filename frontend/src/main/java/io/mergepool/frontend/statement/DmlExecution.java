@@ -42,6 +42,8 @@ final class DmlExecution {
     private final RowQueues rowQueues;
     private SourceSnapshots sourceSnapshots = new SourceSnapshots();
     private final RequestCatalog catalog;
+    /** Shared by all plans of the statement, as is its priority. Null before the first evaluation. */
+    private @Nullable ConflictPolicy conflictPolicy;
 
     /**
      * @param attempt null if the client sent no request id
@@ -77,6 +79,9 @@ final class DmlExecution {
                         : commitEdit(statement, plan);
             });
         } catch (RuntimeException cause) {
+            if (conflictPolicy != null) {
+                releasePriority(conflictPolicy);
+            }
             return commitFailure(GrpcErrors.toMergepoolException(cause));
         }
     }
@@ -120,7 +125,10 @@ final class DmlExecution {
         }
         // Those of an earlier plan have outdated definitions.
         sourceSnapshots = new SourceSnapshots();
-        ConflictPolicy policy = new ConflictPolicy(statement.getStatementId(), plan instanceof StatementPlan.Insert);
+        if (conflictPolicy == null) {
+            conflictPolicy = new ConflictPolicy(statement.getStatementId(), plan instanceof StatementPlan.Insert);
+        }
+        ConflictPolicy policy = conflictPolicy;
         try (RowQueues.Entry queueEntry = rowQueues.tryAddStatement(plan)) {
             while (true) {
                 try {
@@ -130,9 +138,10 @@ final class DmlExecution {
                     boolean isConflict = error.getReason() == ErrorReason.CONFLICT;
                     if (isConflict) {
                         policy.recordConflict();
+                    } else if (error.getReason() == ErrorReason.STALE_CATALOG) {
+                        policy.recordOutdatedPlan();
                     }
                     if (!isConflict || hasTimedOut()) {
-                        releasePriority(policy);
                         throw error;
                     }
                 }

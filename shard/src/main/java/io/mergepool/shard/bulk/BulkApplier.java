@@ -134,6 +134,11 @@ public final class BulkApplier implements ShardLog.Subscriber {
     }
 
     @Override
+    public boolean hasInterruptedMerges() {
+        return applier.hasInterruptedMerges();
+    }
+
+    @Override
     public Optional<ShardHeadroom> findHeadroom() {
         return hasCommitRecord() ? Optional.empty() : applier.findHeadroom();
     }

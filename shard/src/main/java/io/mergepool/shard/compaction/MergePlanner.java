@@ -67,6 +67,11 @@ public final class MergePlanner {
     private long lastRunPlanningNanos;
     private long resumeNanos;
 
+    /** Whether no planning has included runs since the last table edit. */
+    private boolean isPlanningAfterEditDue;
+    /** The merges of the first such planning. */
+    private List<String> jobIdsAfterEdit = List.of();
+
     MergePlanner(HostContext context, OwnedShard shard, ShardJobs jobs, Backlog backlog, RangeStagger stagger) {
         this.stagger = stagger;
         this.context = context;
@@ -101,8 +106,22 @@ public final class MergePlanner {
                 .toList();
     }
 
+    void recordTableEdit() {
+        isPlanningAfterEditDue = true;
+    }
+
+    /** Returns whether the merges that follow the last table edit are yet to be planned, or to end. */
+    public boolean hasInterruptedMerges() {
+        return isPlanningAfterEditDue
+                || (!jobIdsAfterEdit.isEmpty()
+                        && jobs.getJobs().stream()
+                                .anyMatch(job -> jobIdsAfterEdit.contains(job.id) && !ShardJobs.isSuspended(job)));
+    }
+
     void handleTick() {
-        if (context.hasElapsed(lastPlanningNanos, PLANNING_INTERVAL)) {
+        if (isPlanningAfterEditDue) {
+            planMerges();
+        } else if (context.hasElapsed(lastPlanningNanos, PLANNING_INTERVAL)) {
             planDueMerges();
         }
     }
@@ -169,6 +188,13 @@ public final class MergePlanner {
                 addRunJobs(createPolicy()
                         .selectRewrites(captureState(), MergePolicy.Trigger.DROPPED_PARTITION, partlyDroppedNames));
             }
+        }
+        if (includesRuns && isPlanningAfterEditDue) {
+            isPlanningAfterEditDue = false;
+            jobIdsAfterEdit = jobs.getJobs().stream()
+                    .filter(job -> !job.isBulkSort())
+                    .map(job -> job.id)
+                    .toList();
         }
         storeTargetSequence();
     }

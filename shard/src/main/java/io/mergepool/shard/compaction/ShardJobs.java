@@ -370,7 +370,7 @@ public final class ShardJobs {
         planner.handleTick();
     }
 
-    private static boolean isSuspended(MergeJob job) {
+    static boolean isSuspended(MergeJob job) {
         return job.state == JobStatus.State.BACKOFF || job.state == JobStatus.State.QUARANTINED;
     }
 
@@ -508,6 +508,7 @@ public final class ShardJobs {
      * table, which must precede the table edit. It need not wait for their swaps, because an install changes no answer.
      */
     public Runnable fenceJobsForTableEdit() {
+        planner.recordTableEdit();
         List<Runnable> commits = new ArrayList<>();
         for (MergeJob job : List.copyOf(jobs.values())) {
             if (job.commitInstall != null) {

@@ -8,7 +8,6 @@ import io.mergepool.common.ErrorReason;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.BulkStep;
-import io.mergepool.protocol.CatalogEdit;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRefusal;
 import io.mergepool.protocol.DemandAnswer;
@@ -228,11 +227,27 @@ final class CommitAdmission {
                 term.confirmDamage(() -> refuseCommit(commit, error));
             } else if (SafetyRule.CATALOG_REFUSAL_WAITS_FOR_EDITS.isRemoved()) {
                 refuseCommit(commit, error);
+            } else if (error.getReason() == ErrorReason.STALE_CATALOG
+                    && commit.statementKeys != null
+                    && conflicts.hasTableChange(commit, commit.statementKeys)) {
+                refuseOutdatedPlan(commit, commit.statementKeys, error);
             } else {
                 pipeline.runAfterCommit(() -> refuseCommit(commit, error));
             }
             return false;
         }
+    }
+
+    /** Like {@link #refuseConflict}, for a statement that needs a new plan because of a partition drop. */
+    private void refuseOutdatedPlan(PendingCommit commit, StatementKeys keys, MergepoolException error) {
+        commit.keepsPriority = true;
+        priorities.addPriority(commit, keys);
+        priorities.delayDrops(commit);
+        priorities.suspendExpiry(commit);
+        pipeline.runAfterCommit(() -> {
+            priorities.renewPriority(commit);
+            refuseCommit(commit, error);
+        });
     }
 
     private void waitForIndex(PendingCommit commit, CompletableFuture<Void> read) {
@@ -331,6 +346,9 @@ final class CommitAdmission {
         bulkCommits.recordConflict(commit);
         priorities.addPriority(commit, keys);
         priorities.delayBlindWrites(commit, lastDemandId + 1);
+        if (conflicts.hasTableChange(commit, keys)) {
+            priorities.delayDrops(commit);
+        }
         priorities.suspendExpiry(commit);
         if (commit.readSet.getBlindWriteRule() == ReadSet.BlindWriteRule.SKIP_UPSERTED_KEYS) {
             tombstoneHolds.addHolds(commit);
@@ -411,13 +429,9 @@ final class CommitAdmission {
         if (commit.record.hasRequest()) {
             pipeline.addRecord(commit.repeatCheck.createLoggedRecord(), commit.mayUseReserve());
         }
-        commit.catalogChange.ifPresent(change -> {
-            CatalogEdit edit = commit.request.getCommit().getCatalogEdit();
-            catalog.logChange(edit, change, commit.mayUseReserve());
-            if (edit.hasDropPartitions()) {
-                recordTableChange(change.getTenant().getTables(0).getTableId());
-            }
-        });
+        commit.catalogChange.ifPresent(change ->
+                catalog.logChange(commit.request.getCommit().getCatalogEdit(), change, commit.mayUseReserve()));
+        commit.findPartitionDropTableId().ifPresent(this::recordTableChange);
         addEntries(commit, commit.batches, claim);
         if (needsOwnSlot) {
             pipeline.finishSlot();
@@ -458,7 +472,9 @@ final class CommitAdmission {
         if (SafetyRule.REFUSED_RECORD_IS_NEVER_LOGGED.isEnforced()) {
             waitingCommits.removeCommit(commit);
         }
-        boolean isQueued = commit.isDelayedByStatement && commit.statementKeys != null;
+        boolean isQueued = commit.isDelayedByStatement
+                && (commit.statementKeys != null
+                        || commit.findPartitionDropTableId().isPresent());
         answerCommit(
                 commit, LogResponse.newBuilder().setRefusal(refusal.toBuilder().setIsQueued(isQueued)));
     }
@@ -470,7 +486,7 @@ final class CommitAdmission {
             response.setCatalogVersion(catalog.getCommittedVersion());
         }
         if (response.hasRefusal()
-                ? !CommitMessages.isRepeatedAfter(response.getRefusal())
+                ? !commit.keepsPriority && !CommitMessages.isRepeatedAfter(response.getRefusal())
                 : !response.getOutcome().hasBeginSlot()) {
             releasePriority(commit);
         }

@@ -21,6 +21,8 @@ final class ConflictDetector {
     private final AccessWindow statementWrites;
     private final AccessWindow blindUpserts;
     private final AccessWindow blindDeletes;
+    /** A subset of statementWrites, which only tells the cause of a refusal. */
+    private final AccessWindow tableChanges;
 
     private long periodStartNanos;
     private long periodStartSlot;
@@ -34,6 +36,7 @@ final class ConflictDetector {
         this.statementWrites = new AccessWindow(maxBytes / 8);
         this.blindUpserts = new AccessWindow(maxBytes / 2);
         this.blindDeletes = new AccessWindow(maxBytes / 4);
+        this.tableChanges = new AccessWindow(maxBytes / 8);
     }
 
     void recordCommit(PendingCommit commit, long slot) {
@@ -62,6 +65,12 @@ final class ConflictDetector {
     /** Records a change of any rows of a table, which conflicts with every statement that uses the table. */
     void recordTableChange(long tableId, long slot) {
         statementWrites.addAccess(slot, TableKeys.selectTable(tableId), 0);
+        tableChanges.addAccess(slot, TableKeys.selectTable(tableId), 0);
+    }
+
+    /** Returns whether {@link #recordTableChange} may have been called for a table of the statement since its snapshot. */
+    boolean hasTableChange(PendingCommit commit, StatementKeys keys) {
+        return hasAccess(tableChanges, keys.reads(), commit) || hasAccess(tableChanges, keys.writes(), commit);
     }
 
     /**
@@ -104,6 +113,7 @@ final class ConflictDetector {
         return statementReads.getSizeBytes()
                 + statementWrites.getSizeBytes()
                 + blindUpserts.getSizeBytes()
-                + blindDeletes.getSizeBytes();
+                + blindDeletes.getSizeBytes()
+                + tableChanges.getSizeBytes();
     }
 }

@@ -59,6 +59,11 @@ public final class GroupLog implements TenantCatalogs {
         }
 
         @Override
+        public boolean hasInterruptedMerges() {
+            return false;
+        }
+
+        @Override
         public Optional<ShardHeadroom> findHeadroom() {
             return Optional.empty();
         }

@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +99,9 @@ final class PendingCommit {
     /** Whether another statement's priority prevented the last attempt to admit the record. */
     boolean isDelayedByStatement;
 
+    /** Whether a partition drop has outdated the statement's plan, and the evaluation of the next plan has priority. */
+    boolean keepsPriority;
+
     /** The effect of the record's catalog edit at the last attempt to admit it. */
     Optional<CatalogChange> catalogChange = Optional.empty();
 
@@ -125,6 +129,13 @@ final class PendingCommit {
                 batches.add(new Batch(id.setShardIndex(rows.getShardIndex()).build(), rows));
             }
         }
+    }
+
+    /** Returns the table whose partitions the record drops, according to {@link #catalogChange}. */
+    OptionalLong findPartitionDropTableId() {
+        return catalogChange.isPresent() && request.getCommit().getCatalogEdit().hasDropPartitions()
+                ? OptionalLong.of(catalogChange.get().getTenant().getTables(0).getTableId())
+                : OptionalLong.empty();
     }
 
     /** Returns whether the record is logged even while the store is full. */

@@ -144,6 +144,7 @@ final class SectionDelivery {
         lastFetchNanos = shard.lastFetchNanos;
         shard.lastFetchAttachment = shard.attachment;
         shard.neededSlot = Math.max(shard.neededSlot, position.getNeededSlot());
+        shard.hasInterruptedMerges = position.getHasInterruptedMerges();
         shard.sections.discardSections(position.getNextSlot());
         if (position.hasVolumeLimit()) {
             shard.updateCredit(position.getVolumeLimit(), position.getRoom());

@@ -46,6 +46,9 @@ public final class ShardLog {
         /** Returns the first slot with a received batch that the manifest does not cover, or Long.MAX_VALUE. */
         long findOldestUnflushedSlot();
 
+        /** Returns the value of {@code FetchPosition.has_interrupted_merges}. */
+        boolean hasInterruptedMerges();
+
         /** Returns nothing while the shard is not served. */
         Optional<ShardHeadroom> findHeadroom();
 
@@ -384,6 +387,7 @@ public final class ShardLog {
                 .setShard(id)
                 .setAttachment(attachment)
                 .setNextSlot(nextSlot)
+                .setHasInterruptedMerges(subscriber.hasInterruptedMerges())
                 .setNeededSlot(
                         SafetyRule.ONLY_FLUSHED_SLOTS_ARE_TRIMMED.isEnforced()
                                 ? Math.min(nextSlot, subscriber.findOldestUnflushedSlot())

@@ -38,6 +38,11 @@ record StatementKeys(List<KeyMatcher> reads, List<KeyMatcher> writes) {
         return Iterables.any(writes, write -> write.overlapsKeys(keys));
     }
 
+    boolean usesTable(long tableId) {
+        TableKeys table = TableKeys.selectTable(tableId);
+        return readsKeys(table) || writesKeys(table);
+    }
+
     private boolean readsKeys(TableKeys keys) {
         return Iterables.any(reads, read -> read.overlapsKeys(keys));
     }

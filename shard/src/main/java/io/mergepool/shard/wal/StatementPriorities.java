@@ -3,6 +3,7 @@ package io.mergepool.shard.wal;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Table;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.ReadSet;
 import io.mergepool.protocol.SenderLease;
 import io.mergepool.shard.bulk.BulkCommit;
@@ -23,6 +24,8 @@ final class StatementPriorities {
         boolean isExpirySuspended;
         /** Blind writes that arrived earlier do not wait, so that none waits for one statement after another. */
         long firstDelayedDemandId = Long.MAX_VALUE;
+        /** Only a logged drop causes this, so a drop waits for no statement that has begun after the previous drop. */
+        boolean delaysDrops;
 
         Priority(PendingCommit commit, StatementKeys keys) {
             this.readSet = commit.readSet.toBuilder().clearTables().build();
@@ -54,7 +57,7 @@ final class StatementPriorities {
                 return false;
             }
             if (commit.statementKeys == null
-                    ? delaysBlindWrite(priority, commit)
+                    ? delaysBlindWrite(priority, commit) || delaysDrop(priority, commit)
                     : priority.keys.conflictsWithStatement(commit.statementKeys)) {
                 return true;
             }
@@ -70,6 +73,12 @@ final class StatementPriorities {
                         write -> priority.keys.writesKeys(TableKeys.selectWrittenKeys(write)));
     }
 
+    private static boolean delaysDrop(Priority priority, PendingCommit commit) {
+        return priority.delaysDrops
+                && commit.findPartitionDropTableId().stream().anyMatch(priority.keys::usesTable)
+                && SafetyRule.DROP_WAITS_FOR_REFUSED_STATEMENT.isEnforced();
+    }
+
     /** Appends the statement to the queue, or renews its priority at the same index. Does nothing beyond {@code maxBytes}. */
     void addPriority(PendingCommit commit, StatementKeys keys) {
         Priority priority = new Priority(commit, keys.predictNextEvaluation());
@@ -77,6 +86,7 @@ final class StatementPriorities {
             Priority previous =
                     priorities.put(commit.record.getTenantName(), commit.readSet.getStatementId(), priority);
             sizeBytes += priority.sizeBytes - (previous == null ? 0 : previous.sizeBytes);
+            priority.delaysDrops = previous != null && previous.delaysDrops;
             renewPriority(commit);
         }
     }
@@ -112,6 +122,14 @@ final class StatementPriorities {
         Priority priority = findPriority(commit);
         if (priority != null && priority.readSet.getDelaysBlindWrites()) {
             priority.firstDelayedDemandId = firstDemandId;
+        }
+    }
+
+    /** Makes the partition drops of the statement's tables wait for it. */
+    void delayDrops(PendingCommit commit) {
+        Priority priority = findPriority(commit);
+        if (priority != null) {
+            priority.delaysDrops = true;
         }
     }
 

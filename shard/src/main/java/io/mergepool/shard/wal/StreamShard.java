@@ -63,6 +63,9 @@ final class StreamShard {
     long lastFetchAttachment;
     boolean isManifestCheckInFlight;
 
+    /** The {@code has_interrupted_merges} of the owner's last fetch. */
+    boolean hasInterruptedMerges;
+
     /** The error of the last position that does not continue the log, and whether this leader has since confirmed its term. */
     String positionError = "";
 

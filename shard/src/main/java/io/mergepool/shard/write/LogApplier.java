@@ -147,6 +147,11 @@ public final class LogApplier implements ShardLog.Subscriber {
     }
 
     @Override
+    public boolean hasInterruptedMerges() {
+        return shard.isServing() && shard.getJobs().getPlanner().hasInterruptedMerges();
+    }
+
+    @Override
     public Optional<ShardHeadroom> findHeadroom() {
         return shard.isServing() ? Optional.of(shard.getWriter().getHeadroom()) : Optional.empty();
     }
