@@ -8,7 +8,7 @@ edits and shards, to 1,024. The drops also [stopped all merges](partition-drops-
 drop and flush takes time in proportion to them.
 
 **Fix:** The leader also limits a table to 16 unflushed edits, and pauses after 64 edits for the merges that remove their tombstones.
-The case then made 2,936 drops in 100 s without an error, and with gaps of at most 0.7 s, on a machine with a load average of 80.
+Three runs then made 2,936, 2,561 and 2,817 drops in 100 s without an error, and with gaps of at most 0.9 s, on a busy machine.
 
 **Cost:** A drop may wait 5 s. If an owner cannot flush, each drop after the 16th does.
 

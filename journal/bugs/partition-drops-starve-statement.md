@@ -7,7 +7,8 @@ refused got no priority either, and its new plan started a new `ConflictPolicy`.
 
 **Fix:** A statement that is refused after a drop on one of its tables gets priority, also if it needs a new plan, and the next drops of those
 tables wait for it. All plans of a statement share one `ConflictPolicy`. Other priorities delay no drop, so a drop waits only for statements
-that had begun before the previous drop, and cannot starve in turn. In the case, an `UPDATE` that took 4.8 s alone committed after 10.0 s.
+that had begun before the previous drop, and cannot starve in turn. In three runs, an `UPDATE` that took 4.8, 1.1 and 1.1 s
+alone committed after 10.0, 2.8 and 4.0 s.
 
 **Cost:** A drop may wait for the repeated evaluations of such statements, or for the expiry of their priority.
 

@@ -7,10 +7,10 @@ flush, the planning and the job fit between two drops.
 
 **Fix, for short merges:** After 64 edits, or edits over 5 s, the leader delays the table's next edit until the owners have flushed, have
 planned, and have ended those jobs, or for 5 s. Owners now plan at the first tick after the flush. The leader keeps the time, because
-pauses that each owner timed for itself could follow each other without a gap. The case then installed 28 merges, and the feed's longest gap
-was 0.4 s.
+pauses that each owner timed for itself could follow each other without a gap. Three runs then installed 28, 89 and 59 merges, and the feed's longest gap
+was 0.5 s.
 
-**Cost:** The case made 170 drops where it makes at most 260 without pauses. With the pool down, each pause takes the full 5 s.
+**Cost:** Those runs made 170, 217 and 198 drops, of the 260 that their interval allows. With the pool down, each pause takes the full 5 s.
 
 **Test:** `RepeatedDropTest.installsShortMergeBetweenDrops`, which failed without the fix, and `continuesDropsWhileQueuedMergeHasNoExecutor`.
 
