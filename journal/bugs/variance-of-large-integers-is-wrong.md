@@ -8,6 +8,6 @@
 
 **Fix:** The state keeps a group's first `BIGINT` as its origin, and converts only exact differences from it.
 
-**Cost:** 8 more bytes for each group. A `DECIMAL` argument is still converted first.
+**Cost:** 8 more bytes for each group. A `DECIMAL` argument was [fixed later](variance-of-large-decimals-is-wrong.md).
 
 **Test:** `ExactValuesTest`.

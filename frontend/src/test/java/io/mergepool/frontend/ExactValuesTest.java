@@ -44,6 +44,13 @@ class ExactValuesTest {
             SELECT round(var_pop(9007199254740992 + id), 9), stddev(9007199254740992 + id) FROM t WHERE id < 4 => 0.666666667|1.0
             SELECT var_pop(x) FROM (VALUES (9223372036854775807), (-9223372036854775807)) v (x) => 8.507059173023462E37
             SELECT var_samp(9007199254740992 + id) OVER (ORDER BY id ROWS 1 PRECEDING) FROM t ORDER BY id => null;0.5;0.5;0.5
+            SELECT round(var_pop(x), 9), stddev(x) FROM (SELECT 9007199254740992.0 + id AS x FROM t WHERE id < 4) v => 0.666666667|1.0
+            SELECT var_samp(x), stddev(-x) FROM (SELECT CAST(9007199254740992 + id AS DECIMAL(18, 0)) AS x FROM t WHERE id < 4) v => 1.0|1.0
+            SELECT var_samp(DISTINCT 1e30 + id * 0.5), stddev(-1e37 - id), stddev(id - 2.0) FROM t WHERE id < 4 => 0.25|1.0|1.0
+            SELECT stddev(18446744073709551614 + id), stddev(CAST(9223372036854775806 AS DECIMAL(20, 0)) + id) FROM t WHERE id < 4 => 1.0|1.0
+            SELECT round(stddev_pop(x) / 9e37::DOUBLE, 9) FROM (SELECT whole FROM t WHERE id = 4 UNION ALL SELECT -whole FROM t WHERE id = 4) v (x) => 1.0
+            SELECT var_samp(1e30 + id) OVER (ORDER BY id ROWS 1 PRECEDING) FROM t ORDER BY id => null;0.5;0.5;0.5
+            SELECT stddev_pop(amount * amount * 1e0) FROM t WHERE id = 2 => 0.0
             SELECT x * 1e300, x > 1e-300, amount > 1e-300 FROM t WHERE id = 1 => 2.0E299|true|true
             SELECT x FROM (VALUES (1e-30), (1e20), (NULL)) v (x) WHERE x > 0 ORDER BY x => 1.0E-30;1.0E20
             SELECT greatest(amount, 0E-30), amount * 1.000000000000000000 FROM t WHERE id = 3 => 5000000000000000000.000000000000000000|5000000000000000000.000000000000000000
@@ -111,5 +118,12 @@ class ExactValuesTest {
             })
     void equalityOfTwoDecimalTypesIsJoinKey(String source) throws Exception {
         assertThat(server.queryText("EXPLAIN SELECT count(*) FROM " + source)).containsPattern("Join \\w+ \\[[^]]");
+    }
+
+    @Test
+    void parameterizedQueryUsesOnlyCurrentTime() throws Exception {
+        assertThat(server.queryText(
+                        "SELECT id FROM t WHERE id > ? ORDER BY id LIMIT current_date - DATE '2020-01-01'", 2L))
+                .isEqualTo("3;4");
     }
 }

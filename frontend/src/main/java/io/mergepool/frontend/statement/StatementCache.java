@@ -17,6 +17,7 @@ import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.query.Session;
 import io.mergepool.query.StatementTimer;
+import io.mergepool.sql.bind.Catalog;
 import io.mergepool.sql.bind.QueryTemplate;
 import io.mergepool.sql.bind.StatementPlanner;
 import io.mergepool.sql.parse.ParsedStatement;
@@ -137,10 +138,22 @@ public final class StatementCache {
                 planStatement(session, requestCatalog, sql, Collections.singletonList(parameters));
         if (parameters.length > 0 && (template == null || template.isPresent())) {
             templates.put(
-                    key,
-                    QueryTemplate.tryCreate(parseStatement(session, sql), requestCatalog.getPlanCatalog(), parameters));
+                    key, tryCreateTemplate(parseStatement(session, sql), requestCatalog.getPlanCatalog(), parameters));
         }
         return plan;
+    }
+
+    /** A template is planned with a placeholder time, for which a valid query can fail. */
+    private static Optional<QueryTemplate> tryCreateTemplate(
+            ParsedStatement statement, Catalog catalog, @Nullable Object[] parameters) {
+        try {
+            return QueryTemplate.tryCreate(statement, catalog, parameters);
+        } catch (MergepoolException error) {
+            if (error.getCode() != ErrorCode.INVALID_ARGUMENT) {
+                throw error;
+            }
+            return Optional.empty();
+        }
     }
 
     private static Optional<StatementPlan.Query> tryPlanFromTemplate(

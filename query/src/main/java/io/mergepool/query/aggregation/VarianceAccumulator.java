@@ -2,39 +2,52 @@ package io.mergepool.query.aggregation;
 
 import com.google.common.math.LongMath;
 import io.mergepool.format.ColumnType;
+import io.mergepool.format.encoding.Bytes;
+import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.query.plan.AggregateCall;
 import java.util.function.LongConsumer;
 
 /**
- * Variance or standard deviation of a DOUBLE or BIGINT. The state is the count, the mean relative to an origin, the sum of
- * squared deviations from the mean, and the origin. That is 0, or the first BIGINT, so that large neighbors stay distinct.
+ * Variance or standard deviation of a DOUBLE, BIGINT or DECIMAL. The state is the count, the mean relative to an origin, the sum of
+ * squared deviations from the mean, and the origin's low and high word. The origin is 0 for a DOUBLE, and otherwise the first unscaled
+ * value, so that large neighbors stay distinct.
  */
 final class VarianceAccumulator extends LongStateAccumulator {
-    private static final int STATE_WIDTH = 4;
+    private static final int STATE_WIDTH = 5;
 
-    private final boolean isInteger;
+    private final boolean isExact;
+    private final double scaleFactor;
     private final int correction;
     private final boolean isDeviation;
 
     VarianceAccumulator(AggregateCall.Kind kind, ColumnType argumentType, LongConsumer reserveBytes) {
         super(STATE_WIDTH, reserveBytes);
-        isInteger = argumentType.equals(ColumnType.BIGINT);
+        isExact = !argumentType.equals(ColumnType.DOUBLE);
+        scaleFactor = Math.pow(10, argumentType.scale());
         correction = kind == AggregateCall.Kind.VAR_SAMP || kind == AggregateCall.Kind.STDDEV_SAMP ? 1 : 0;
         isDeviation = kind == AggregateCall.Kind.STDDEV_POP || kind == AggregateCall.Kind.STDDEV_SAMP;
     }
 
     @Override
     void addRows(ColumnVector column, int[] groups, int count) {
-        long[] values = ((LongVector) column).values();
         for (int index = 0; index < count; index++) {
-            addMoments(
-                    STATE_WIDTH * groups[index],
-                    1,
-                    isInteger ? 0 : fromBits(values[index]),
-                    0,
-                    isInteger ? values[index] : 0);
+            int offset = STATE_WIDTH * groups[index];
+            if (column instanceof BytesVector decimals) {
+                int start = decimals.getStart(index);
+                addMoments(
+                        offset,
+                        1,
+                        0,
+                        0,
+                        Bytes.getBigEndianLong(decimals.data(), start + Long.BYTES),
+                        Bytes.getBigEndianLong(decimals.data(), start));
+            } else {
+                long value = ((LongVector) column).values()[index];
+                long origin = isExact ? value : 0;
+                addMoments(offset, 1, isExact ? 0 : fromBits(value), 0, origin, origin >> 63);
+            }
         }
     }
 
@@ -46,16 +59,25 @@ final class VarianceAccumulator extends LongStateAccumulator {
                     source[offset],
                     fromBits(source[offset + 1]),
                     fromBits(source[offset + 2]),
-                    source[offset + 3]);
+                    source[offset + 3],
+                    source[offset + 4]);
         }
     }
 
-    private void addMoments(int offset, long addedCount, double addedMean, double addedSquares, long addedOrigin) {
+    private void addMoments(
+            int offset,
+            long addedCount,
+            double addedMean,
+            double addedSquares,
+            long originLowWord,
+            long originHighWord) {
         long previousCount = states[offset];
         if (previousCount == 0) {
-            states[offset + 3] = addedOrigin;
+            states[offset + 3] = originLowWord;
+            states[offset + 4] = originHighWord;
         }
-        double difference = subtractOrigins(addedOrigin, states[offset + 3]) + addedMean - fromBits(states[offset + 1]);
+        double difference =
+                subtractOrigin(originLowWord, originHighWord, offset) + addedMean - fromBits(states[offset + 1]);
         double meanShift = difference * ((double) addedCount / (double) (previousCount + addedCount));
         states[offset] = previousCount + addedCount;
         states[offset + 1] = toBits(fromBits(states[offset + 1]) + meanShift);
@@ -63,7 +85,14 @@ final class VarianceAccumulator extends LongStateAccumulator {
                 toBits(fromBits(states[offset + 2]) + addedSquares + (double) previousCount * difference * meanShift);
     }
 
-    private static double subtractOrigins(long left, long right) {
+    /** Returns a 128-bit value minus the origin of the state at {@code offset}. The difference may need 129 bits. */
+    private double subtractOrigin(long lowWord, long highWord, int offset) {
+        long signedLowWord = lowWord - states[offset + 3];
+        long carry = (signedLowWord >>> 63) - (Long.compareUnsigned(lowWord, states[offset + 3]) < 0 ? 1 : 0);
+        return subtractWords(highWord + carry, states[offset + 4]) * 0x1p64 + (double) signedLowWord;
+    }
+
+    private static double subtractWords(long left, long right) {
         long difference = LongMath.saturatedSubtract(left, right);
         return difference == left - right ? (double) difference : (double) left - (double) right;
     }
@@ -77,6 +106,6 @@ final class VarianceAccumulator extends LongStateAccumulator {
     long computeResult(int group) {
         double variance =
                 fromBits(states[STATE_WIDTH * group + 2]) / (double) (states[STATE_WIDTH * group] - correction);
-        return toBits(isDeviation ? Math.sqrt(variance) : variance);
+        return toBits(isDeviation ? Math.sqrt(variance) / scaleFactor : variance / (scaleFactor * scaleFactor));
     }
 }

@@ -4,6 +4,7 @@ import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 import static java.util.Objects.requireNonNull;
 
 import io.mergepool.format.ColumnType;
+import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.Constant;
 import io.mergepool.query.expression.Expressions;
@@ -104,12 +105,21 @@ final class AggregateBinder {
                     case MIN, MAX, PERCENTILE_DISC -> coercions.resolveOperand(operand);
                     case SUM, AVG -> coercions.requireNumber(operand, name);
                     case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP ->
-                        ColumnType.BIGINT.equals(operand.findType())
+                        isExactVarianceArgument(operand)
                                 ? coercions.resolveOperand(operand)
                                 : coercions.coerceTo(operand, ColumnType.DOUBLE, name);
                     default -> coercions.coerceTo(operand, ColumnType.DOUBLE, name);
                 };
         };
+    }
+
+    /** A checked product becomes a DOUBLE, because its DECIMAL type would round or refuse a small one. */
+    private static boolean isExactVarianceArgument(Operand operand) {
+        return ColumnType.BIGINT.equals(operand.findType())
+                || (operand instanceof Operand.Typed(Expression number)
+                        && number.type().kind() == TypeKind.DECIMAL
+                        && Calls.findArguments(number, ScalarFunction.CHECKED_MULTIPLY)
+                                .isEmpty());
     }
 
     /** Returns a text that is never NULL, and equal for two rows exactly if they are not distinct. */
