@@ -8,6 +8,7 @@ import com.google.common.base.Splitter;
 import io.mergepool.common.ListenerOptions;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryUse;
+import io.mergepool.testsupport.ExpectedFailure;
 import io.mergepool.testsupport.SlowTest;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
@@ -31,6 +32,7 @@ import java.sql.Timestamp;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -46,12 +48,15 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyManager;
 import picocli.CommandLine;
 
 /** The PostgreSQL listener of a node in a group of two, through pgjdbc and a raw socket. */
 @SlowTest
 final class PostgresProtocolTest {
+    private static final int CANCEL_REQUEST_CODE = 80_877_102;
+
     private final MemoryManager memory = MemoryManager.createUnlimited();
     private TestGroup group;
     private int port;
@@ -384,13 +389,80 @@ final class PostgresProtocolTest {
     }
 
     @Test
-    void cancelsQuery() throws Exception {
+    void copyEndsAtStatementTimeout() throws Exception {
+        runSql(client, "SET statement_timeout = 200");
+        assertState("57014", () -> {
+            CopyIn copy = client.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY t FROM STDIN");
+            byte[] row = "1\t1\n".getBytes(UTF_8);
+            copy.writeToCopy(row, 0, row.length);
+            copy.flushCopy();
+            Thread.sleep(3000);
+            copy.endCopy();
+        });
+        assertThat(runSql(observer, "SELECT count(*) FROM t")).isEqualTo("0");
+    }
+
+    @Test
+    void flushAfterSyncStartsNoRequestThatCanBeCancelled() throws Exception {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
+                Socket cancelSocket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            socket.setSoTimeout(60_000);
+            cancelSocket.setSoTimeout(60_000);
+            DataOutputStream output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+            DataInputStream input = new DataInputStream(socket.getInputStream());
+            output.writeBytes("\0\0\0\11\0\3\0\0\0");
+            byte[] cancellationKey =
+                    sendRequest(output, input, "p" + token + "\0").get('K');
+            sendRequest(output, input, "S", "H");
+
+            DataOutputStream cancelOutput = new DataOutputStream(cancelSocket.getOutputStream());
+            cancelOutput.writeInt(16);
+            cancelOutput.writeInt(CANCEL_REQUEST_CODE);
+            cancelOutput.write(cancellationKey);
+            assertThat(cancelSocket.getInputStream().readAllBytes()).isEmpty();
+
+            assertThat(sendRequest(output, input, "QSELECT 1\0"))
+                    .containsKey('D')
+                    .doesNotContainKey('E');
+        }
+    }
+
+    /** Returns the last body of each message type up to ReadyForQuery. */
+    private static Map<Character, byte[]> sendRequest(
+            DataOutputStream output, DataInputStream input, String... messages) throws IOException {
+        for (String message : messages) {
+            writeMessage(output, message.getBytes(UTF_8));
+        }
+        output.flush();
+        Map<Character, byte[]> bodiesByType = new HashMap<>();
+        while (!bodiesByType.containsKey('Z')) {
+            bodiesByType.put((char) input.readByte(), input.readNBytes(input.readInt() - 4));
+        }
+        return bodiesByType;
+    }
+
+    /** Fills t, and returns a query of it that takes hours. */
+    private String prepareLongQuery() throws SQLException {
         runSql(
                 client,
                 IntStream.range(0, 2000)
                         .mapToObj(key -> "(" + key + ", 1)")
                         .collect(Collectors.joining(",", "INSERT INTO t VALUES ", "")));
-        String query = "SELECT sum((a.k + b.k + c.k + d.k) % 7) FROM t a, t b, t c, t d";
+        return "SELECT sum((a.k + b.k + c.k + d.k) % 7) FROM t a, t b, t c, t d";
+    }
+
+    @Test
+    @ExpectedFailure("An autocommit update that is cancelled before its commit reports 40003")
+    void reportsTimeoutOfUpdateBeforeItsCommit() throws Exception {
+        String query = prepareLongQuery();
+        runSql(client, "SET statement_timeout = '1s'");
+
+        assertState("57014", () -> runSql(client, "UPDATE t SET v = 0 WHERE k < (" + query + ")"));
+    }
+
+    @Test
+    void cancelsQuery() throws Exception {
+        String query = prepareLongQuery();
         try (Statement statement = client.createStatement()) {
             statement.setQueryTimeout(2);
             assertState("57014", () -> statement.execute(query));
@@ -440,11 +512,7 @@ final class PostgresProtocolTest {
                 DataOutputStream output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
                 DataInputStream input = new DataInputStream(socket.getInputStream());
                 output.writeBytes("\0\0\0\11\0\3\0\0\0");
-                writeMessage(output, ("p" + token + "\0").getBytes(UTF_8));
-                output.flush();
-                for (int type = 0; type != 'Z'; input.skipNBytes(input.readInt() - 4L)) {
-                    type = input.readByte();
-                }
+                sendRequest(output, input, "p" + token + "\0");
                 for (int index = 0; index < messages.size(); index++) {
                     byte[] bytes = messages.get(index).getBytes(StandardCharsets.ISO_8859_1);
                     if (iteration > 0 && index == iteration % messages.size()) {

@@ -74,6 +74,13 @@ public final class PostgresSession implements AutoCloseable {
     private @Nullable Portal deferredUpdate;
 
     private @Nullable CopyLoader copy;
+
+    /** The statement_timeout of the current statement. That of a COPY FROM STDIN runs across its messages. */
+    private @Nullable ScheduledFuture<?> statementTimeout;
+
+    /** Whether no request has started since the last ReadyForQuery. */
+    private boolean isReadyForQuery;
+
     private boolean isSkippingToSync;
     private volatile boolean isIdle;
 
@@ -134,6 +141,11 @@ public final class PostgresSession implements AutoCloseable {
         if ((isSkippingToSync && type != 'S') || (copy == null && (type == 'd' || type == 'c' || type == 'f'))) {
             return;
         }
+        // A Flush starts no request, and ReadyForQuery has left nothing to flush.
+        if (isReadyForQuery && type == 'H') {
+            return;
+        }
+        isReadyForQuery = false;
         isIdle = false;
         isSkippingToSync = false;
         try {
@@ -166,6 +178,7 @@ public final class PostgresSession implements AutoCloseable {
             throw error;
         }
         RuntimeException abortCause = block.getAbortCause();
+        cancelStatementTimeout();
         closeCopy();
         releaseCancelledMemory();
         deferredUpdate = null;
@@ -238,6 +251,7 @@ public final class PostgresSession implements AutoCloseable {
         settings.reportChanges(writer);
         writer.writeReadyForQuery(block.getStatus());
         writer.flushMessages();
+        isReadyForQuery = true;
         isIdle = !block.isOpen();
     }
 
@@ -417,7 +431,7 @@ public final class PostgresSession implements AutoCloseable {
             statement.run();
             return;
         }
-        ScheduledFuture<?> timeout = timer.schedule(
+        statementTimeout = timer.schedule(
                 () -> cancellation.cancelRequest(SqlState.QUERY_CANCELED.createError(
                         "The statement exceeded statement_timeout = %d ms".formatted(timeoutMillis))),
                 timeoutMillis,
@@ -425,7 +439,16 @@ public final class PostgresSession implements AutoCloseable {
         try {
             statement.run();
         } finally {
-            timeout.cancel(false);
+            if (copy == null) {
+                cancelStatementTimeout();
+            }
+        }
+    }
+
+    private void cancelStatementTimeout() {
+        if (statementTimeout != null) {
+            statementTimeout.cancel(false);
+            statementTimeout = null;
         }
     }
 
@@ -437,6 +460,7 @@ public final class PostgresSession implements AutoCloseable {
                 long rowCount = loader.finishInput();
                 closeCopy();
                 completeCommand("COPY " + rowCount, simpleCommands != null && !simpleCommands.hasNext());
+                cancelStatementTimeout();
                 if (simpleCommands != null) {
                     runSimpleCommands(simpleCommands);
                 }
@@ -458,6 +482,7 @@ public final class PostgresSession implements AutoCloseable {
 
     @Override
     public void close() {
+        cancelStatementTimeout();
         closeCopy();
         block.discardTransaction();
         objects.close();
