@@ -2,6 +2,7 @@ package io.mergepool.node;
 
 import static io.mergepool.node.TestGroup.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -14,6 +15,7 @@ import io.mergepool.format.batch.RowBatch;
 import io.mergepool.frontend.statement.Fingerprints;
 import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.catalog.CatalogSnapshot;
+import io.mergepool.protocol.LedgerState;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ProducerState;
 import io.mergepool.protocol.RequestId;
@@ -22,6 +24,7 @@ import io.mergepool.query.value.Batches;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.store.StoredMessages;
+import io.mergepool.testsupport.ExpectedFailure;
 import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -52,6 +55,7 @@ class LegacyRepeatTest {
     @AutoClose
     private TestGroup group;
 
+    private StorageNode node;
     private String token;
     private long tenantId;
     private CatalogSnapshot.Table table;
@@ -63,7 +67,7 @@ class LegacyRepeatTest {
     @BeforeEach
     void createTableAndStopNode(@TempDir Path directory) throws Exception {
         group = new TestGroup(directory);
-        StorageNode node = group.startNode("old");
+        node = group.startNode("old");
         token = group.createTenant("shop");
         client = group.connect(node, token);
         client.execute("CREATE TABLE t (k BIGINT PRIMARY KEY, n BIGINT) WITH (shard_count = 2)");
@@ -74,8 +78,7 @@ class LegacyRepeatTest {
             keys[table.keyCodec().computeShardIndexes(createRows(key), 2)[0]] = key;
         }
         client.execute("INSERT INTO t VALUES (?, 0), (?, 0)", keys[0], keys[1]);
-        node.stopGracefully(Duration.ofSeconds(10));
-        node.close();
+        stopNode();
         try (ThreadEventLoop loop = new ThreadEventLoop("catalog", Throwable::printStackTrace);
                 Catalog catalog = new Catalog("default", group.store, loop)) {
             catalog.applyUpdate(
@@ -88,7 +91,17 @@ class LegacyRepeatTest {
     }
 
     private void startNode() throws IOException {
-        client = group.connect(group.startNode("new"), token).withRetryTimeout(Duration.ofSeconds(30));
+        startNode("new");
+    }
+
+    private void startNode(String name) throws IOException {
+        node = group.startNode(name);
+        client = group.connect(node, token).withRetryTimeout(Duration.ofSeconds(30));
+    }
+
+    private void stopNode() throws Exception {
+        node.stopGracefully(Duration.ofSeconds(10));
+        node.close();
     }
 
     private static RequestId identifyStatement(long batchNumber, String sql) {
@@ -103,13 +116,16 @@ class LegacyRepeatTest {
     }
 
     private void addToLedger(int shardIndex, RequestId requestId, UnaryOperator<ProducerState.Builder> edit) {
+        ProducerState request =
+                edit.apply(LedgerStates.createRequest(requestId).toBuilder()).build();
+        editLedger(shardIndex, ledger -> LedgerStates.addRequests(ledger, List.of(request)));
+    }
+
+    private void editLedger(int shardIndex, UnaryOperator<LedgerState> edit) {
         String key = BucketLayout.getManifestKey(table.listShards().get(shardIndex));
         Manifest manifest = StoredMessages.decodeMessage(
                 key, group.store.get(key).join().orElseThrow().body(), Manifest.parser());
-        ProducerState request =
-                edit.apply(LedgerStates.createRequest(requestId).toBuilder()).build();
-        Manifest changed =
-                LedgerStates.setLedger(manifest, LedgerStates.addRequests(manifest.getLedger(), List.of(request)));
+        Manifest changed = LedgerStates.setLedger(manifest, edit.apply(manifest.getLedger()));
         group.store
                 .put(key, ByteBuffer.wrap(StoredMessages.encodeMessage(key, changed)))
                 .join();
@@ -220,6 +236,52 @@ class LegacyRepeatTest {
         ingestRows(5_000, keys[0]);
         assertThat(queryValues()).containsExactly(0L, 9L);
         assertThat(group.listKeys()).noneMatch(key -> key.endsWith(".parquet"));
+    }
+
+    @Test
+    void ingestWithNumberOfFormatVersion1IsStoredOnlyAfterRetention() throws Exception {
+        addToLedger(0, identifyStatement(1, ""), ProducerState.Builder::clearRequestHash);
+        editLedger(
+                0,
+                ledger -> ledger.toBuilder()
+                        .setVersion1ExpiryMillis(
+                                ledger.getClockMillis() + Duration.ofHours(1).toMillis())
+                        .build());
+        startNode();
+        ingestRows(1, keys[0]);
+        assertThat(queryValues()).containsExactly(0L, 0L);
+
+        stopNode();
+        editLedger(
+                0,
+                ledger -> ledger.toBuilder()
+                        .setClockMillis(ledger.getVersion1ExpiryMillis())
+                        .build());
+        startNode("later");
+
+        // The content differs, because the leader may have indexed the repeat.
+        ingestRows(2, keys[0]);
+        assertThat(queryValues()).containsExactly(9L, 0L);
+    }
+
+    @Test
+    @ExpectedFailure(
+            "Format version 1 stored only the last number, so a repeat cannot be told from a restarted producer")
+    void acknowledgesRepeatOfEarlierBatchOfFormatVersion1() throws IOException {
+        addToLedger(0, identifyStatement(2, ""), ProducerState.Builder::clearRequestHash);
+        startNode();
+
+        assertThatCode(() -> ingestRows(1, keys[0])).doesNotThrowAnyException();
+        assertThat(queryValues()).containsExactly(0L, 0L);
+    }
+
+    @Test
+    void refusedRepeatOfEarlierBatchOfFormatVersion1StoresNothing() throws IOException {
+        addToLedger(0, identifyStatement(2, ""), ProducerState.Builder::clearRequestHash);
+        startNode();
+
+        assertFails(ErrorCode.INVALID_ARGUMENT, () -> ingestRows(1, keys[0], keys[1]));
+        assertThat(queryValues()).containsExactly(0L, 0L);
     }
 
     @Test
