@@ -14,5 +14,9 @@
       <groupId>io.mergepool</groupId>
       <artifactId>mergepool-query</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.mergepool</groupId>
+      <artifactId>mergepool-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -8,6 +8,6 @@
 
 **Fix:** `DateParameters` keeps the local midnight through casts and choices, and drops the offset only in a comparison or a cast to `DATE`. A `UNION` is zoneless if all inputs are, and text with a zone is an instant. Outside select lists and `HAVING`, each branch of `coalesce(d, t)` is compared by its own kind.
 
-**Cost:** Not measured. As in 0.4.0, the dates in a subquery's column that also has instants count as midnight in UTC.
+**Cost:** Not measured. As in 0.4.0, the dates in a subquery's column that also has instants count as midnight in UTC ([open](date-parameter-misses-date-among-instants.md)).
 
 **Test:** `PostgresComparisonTest.dateParameterSelectsSameRowsInEveryZone`.

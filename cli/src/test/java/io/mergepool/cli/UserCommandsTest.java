@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Preconditions;
 import io.mergepool.cli.load.FileStager;
 import io.mergepool.cli.load.InputOptions;
 import io.mergepool.cli.load.StagedRows;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.cluster.Role;
 import io.mergepool.common.PrivateFiles;
+import io.mergepool.testsupport.ExpectedFailure;
 import io.mergepool.testsupport.SlowTest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -256,6 +258,18 @@ class UserCommandsTest {
                         tenantName,
                         "--format=csv",
                         "SELECT status FROM orders WHERE order_id < 2 ORDER BY order_id")
+                .requireOutput();
+    }
+
+    @Test
+    @ExpectedFailure("The rerun of a script repeats each query against the schema that later statements have changed")
+    void rerunOfScriptPassesQueryOfRenamedTable() {
+        String tenantName = cluster.createTenantWithOrders();
+        String completedScript = "SELECT count(*) FROM orders; ALTER TABLE orders RENAME TO sales;";
+        CommandResult firstRun = cluster.runCommand("sql", "--tenant", tenantName, "--producer-id=p", completedScript);
+        Preconditions.checkState(firstRun.exitCode() == 0, "The first run failed: errors=%s", firstRun.errors());
+
+        cluster.runCommand("sql", "--tenant", tenantName, "--producer-id=p", completedScript + " DROP TABLE sales")
                 .requireOutput();
     }
 

@@ -3,6 +3,8 @@ package io.mergepool.scheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.reflect.Reflection;
+import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.PoolReservation;
@@ -14,6 +16,7 @@ import io.mergepool.protocol.UsageQuery;
 import io.mergepool.scheduler.records.PoolRecords;
 import io.mergepool.store.InMemoryObjectStore;
 import io.mergepool.store.ObjectStore;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -27,9 +30,14 @@ class PoolRecordsTest {
     /** Its virtual clock starts at the epoch, and it does nothing more once the test stops advancing that. */
     private final class SchedulerProcess {
         final SchedulerFixture fixture = new SchedulerFixture();
-        final PoolRecords records = new PoolRecords(store, fixture.loop, 100);
+        final PoolRecords records;
 
         SchedulerProcess() {
+            this(store);
+        }
+
+        SchedulerProcess(ObjectStore processStore) {
+            records = new PoolRecords(processStore, fixture.loop, 100);
             records.start();
             records.setTerm(Optional.of(fixture.scheduler));
         }
@@ -107,6 +115,28 @@ class PoolRecordsTest {
                         ReservationReference.newBuilder().setName("sale").build(), response)))
                 .isCompleted();
         assertThat(active.getDesiredCountAfter(3)).isZero();
+    }
+
+    @Test
+    @ExpectedFailure("A scheduler that is cut off from the store applies a cancelled call when the link returns")
+    void cancelledCallReplacesNoLaterReservation() throws Exception {
+        CompletableFuture<Void> reconnection = new CompletableFuture<>();
+        SchedulerProcess disconnected = new SchedulerProcess(Reflection.newProxy(
+                ObjectStore.class,
+                (_, method, arguments) -> method.getName().equals("get")
+                        ? reconnection.thenCompose(_ -> store.get((String) arguments[0]))
+                        : method.invoke(store, arguments)));
+        SchedulerProcess active = new SchedulerProcess();
+        try (Context.CancellableContext call = Context.current().withCancellation()) {
+            var _ = call.call(() -> disconnected.reserveExecutors("sale", 8, 0, 300));
+        }
+        disconnected.fixture.advanceSeconds(25);
+        active.reserveExecutors("sale", 50, 0, 300).join();
+
+        reconnection.complete(null);
+        disconnected.fixture.advanceSeconds(5);
+
+        assertThat(active.getDesiredCountAfter(3)).isEqualTo(50);
     }
 
     @Test

@@ -1,13 +1,16 @@
 package io.mergepool.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.ReportAttemptRequest;
+import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.compaction.JobConfiguration;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -63,6 +66,20 @@ final class DamagedFileTest {
 
         assertThat(script.getLiveNames()).hasSize(2).contains(damagedName);
         script.verifyRows();
+    }
+
+    @Test
+    @ExpectedFailure("A drop needs a decodable manifest")
+    void dropsShardWithDamagedManifest() {
+        createBaseFile();
+        script.simulator.waitForResult(script.owner.host.releaseShard(ScriptedCluster.SHARD));
+        String key = BucketLayout.getManifestKey(ScriptedCluster.SHARD);
+        byte[] content = script.cluster.bucket.readObject(key).orElseThrow().clone();
+        content[content.length / 2] ^= 1;
+        script.putObject(key, content);
+
+        assertThatCode(() -> script.simulator.waitForResult(script.owner.host.dropShard(ScriptedCluster.SHARD)))
+                .doesNotThrowAnyException();
     }
 
     /** Asks for the shard for 30 s, as the node's reconciler does. */

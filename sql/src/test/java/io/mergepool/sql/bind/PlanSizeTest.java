@@ -15,6 +15,7 @@ import io.mergepool.sql.parse.SqlParser;
 import io.mergepool.sql.parse.StatementSyntax;
 import io.mergepool.sql.plan.PlanFormatter;
 import io.mergepool.sql.plan.StatementPlan;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -200,5 +201,21 @@ class PlanSizeTest {
 
         assertThat(collectKeys(insert, 64))
                 .isEqualTo(LongStream.range(0, 200).boxed().toList());
+    }
+
+    private static int countPlanLinesOfConditionalSubquery(int joinCount) {
+        String joins =
+                joinNumbers("LEFT JOIN links l%1$d ON l%1$d.source = l.source AND l%1$d.x * l.y > 0", joinCount, " ");
+        return PlanFormatter.formatPlan(planQuery(
+                        "SELECT coalesce(o.y, (SELECT count(*) FROM links l %s WHERE l.x = o.x)) FROM (SELECT x, nullif(y, 0) AS y FROM links) o"
+                                .formatted(joins)))
+                .size();
+    }
+
+    @Test
+    @ExpectedFailure("Each LEFT JOIN whose condition can fail doubles the plan of a subquery inside coalesce")
+    void planOfConditionalSubqueryGrowsAtMostQuadratically() {
+        assertThat(countPlanLinesOfConditionalSubquery(6))
+                .isLessThanOrEqualTo(4 * countPlanLinesOfConditionalSubquery(3));
     }
 }

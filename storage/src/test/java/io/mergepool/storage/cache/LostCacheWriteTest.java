@@ -2,6 +2,7 @@ package io.mergepool.storage.cache;
 
 import static io.mergepool.storage.cache.BlockFile.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.common.ErrorCode;
@@ -12,12 +13,15 @@ import io.mergepool.format.EncodedFile;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatchBuilder;
+import io.mergepool.format.parquet.BaseFileReader;
 import io.mergepool.format.parquet.BaseFiles;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.storage.ShardTable;
+import io.mergepool.storage.file.BaseFile;
 import io.mergepool.store.InMemoryObjectStore;
 import io.mergepool.testsupport.ExpectedFailure;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -71,14 +75,17 @@ final class LostCacheWriteTest {
     private BlockCache createCache(FileMetadata file) {
         BlockWriter writer = BlockCache.createWriter(directory.resolve(file.getName()), 1L << 30);
         BlockCache cache = new BlockCache(bucket, writer, Long.MAX_VALUE, /* pageCacheBytes= */ () -> 1L << 30);
-        CachedFile source = cache.openFile(file);
+        fillSlots(writer, file, cache.openFile(file));
+        return cache;
+    }
+
+    private static void fillSlots(BlockWriter writer, FileMetadata file, CachedFile source) {
         for (long position = 0; position < file.getSizeBytes(); position += BLOCK_BYTES) {
             source.read(position, new byte[1], 0, 1);
             while (((BlockCacheFile) source).table.getEntry((int) (position / BLOCK_BYTES)) == 0) {
                 writer.submitTask(() -> {}).join();
             }
         }
-        return cache;
     }
 
     private static void overwriteSlots(Path blocks, byte[] content) throws IOException {
@@ -161,6 +168,32 @@ final class LostCacheWriteTest {
 
                 assertThat(table.getLiveRowCount()).isEqualTo(ROW_COUNT);
             }
+        }
+    }
+
+    @Test
+    @ExpectedFailure(
+            "The second attempt of a read also uses the cache disk, and its failure counts as damage of the object")
+    void readsIntactObjectWhileDiskLosesEveryWrite() {
+        FileMetadata metadata = storeFile("own", FIRST_KEY, true);
+        BlockWriter writer = BlockCache.createWriter(directory, 1L << 30);
+        try (BlockCache cache = new BlockCache(bucket, writer, Long.MAX_VALUE, /* pageCacheBytes= */ () -> 1L << 30)) {
+            BaseFile file = BaseFile.open(metadata, SCHEMA, 0, cache);
+
+            assertThatCode(() -> file.readWithRetry(() -> {
+                        fillSlots(writer, metadata, file.source);
+                        zeroSlots(directory.resolve("blocks"));
+                        return BaseFileReader.open(file.source, SCHEMA, metadata.getSequenceOffset());
+                    }))
+                    .doesNotThrowAnyException();
+        }
+    }
+
+    private static void zeroSlots(Path blocks) {
+        try {
+            overwriteSlots(blocks, new byte[Math.toIntExact(Files.size(blocks))]);
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
         }
     }
 }
