@@ -354,6 +354,8 @@ public final class ExtremesCommand implements Callable<Integer> {
         } catch (MergepoolException error) {
             counts.add(ScenarioContext.describeError(error));
         }
+        // A run that is interrupted writes no report.
+        System.err.println(LocalTime.now(ZoneOffset.UTC) + " Outcomes of " + scenario + ": " + toCounts(counts));
     }
 
     private void killNodes(NodeKiller killer, SplittableRandom random, BooleanSupplier isRunning)

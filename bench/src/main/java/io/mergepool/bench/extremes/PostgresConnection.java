@@ -81,7 +81,7 @@ final class PostgresConnection implements AutoCloseable {
             case "XX001" -> ErrorCode.CORRUPT_DATA;
             case "53000", "53300" -> ErrorCode.RETRY_LATER;
             case "54000" -> ErrorCode.QUERY_LIMIT_EXCEEDED;
-            case "08001", "08003", "08006", "40003", "57P01", "58000" -> ErrorCode.UNAVAILABLE;
+            case "08001", "08003", "08006", "40003", "57014", "57P01", "58000" -> ErrorCode.UNAVAILABLE;
             default -> ErrorCode.INVALID_ARGUMENT;
         };
         return new MergepoolException(code, "PostgreSQL port: " + error.getMessage(), error);
