@@ -232,8 +232,13 @@ public final class ExtremesCommand implements Callable<Integer> {
             tasks.startVirtualThread(() -> sampleMemory(cluster, isRunning));
             tasks.startVirtualThread(() -> killNodes(killer, random, isRunning));
             // Each phase has a timeout of its own, so this one only ends a takeover or a sample that hangs.
-            if (!tasks.awaitAll(getPhaseTimeout().multipliedBy(PHASE_COUNT))) {
-                failures.add("A takeover or a memory sample did not end");
+            try {
+                if (!tasks.awaitAll(getPhaseTimeout().multipliedBy(PHASE_COUNT))) {
+                    failures.add("A takeover or a memory sample did not end");
+                }
+            } finally {
+                // An interrupt does not end the thread that reads the neighbor's output.
+                isFinished.set(true);
             }
         } catch (RuntimeException error) {
             failures.add("The run ended early: " + error);
