@@ -13,6 +13,7 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,15 +77,24 @@ record LoadSender(LoadRequests requests, List<Path> paths, List<Path> files) {
      * @param lastGeneration the highest in which these rows were loaded, from any paths
      */
     private long selectGeneration(String producerId, HashCode contentHash, OptionalLong lastGeneration) {
-        String pathNames = paths.stream().map(LoadSender::formatPath).collect(Collectors.joining("\0"));
-        String key = deriveProducerId(
-                "load-paths-", producerId, Hashing.sha256().hashString(pathNames, StandardCharsets.UTF_8));
         long editCount = IntStream.range(0, files.size())
                 .boxed()
                 .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_FILE_COUNT, index -> countEdits(producerId, index)))
                 .mapToLong(Long::longValue)
                 .sum();
         long contentBits = (contentHash.asLong() + editCount) & CONTENT_MASK;
+        // An earlier run may have named the same files by other paths, such as their directory.
+        return Stream.of(paths, files)
+                .map(list -> list.stream().map(LoadSender::formatPath).collect(Collectors.joining("\0")))
+                .distinct()
+                .mapToLong(pathNames -> recordGeneration(producerId, pathNames, contentBits, lastGeneration))
+                .max()
+                .orElseThrow();
+    }
+
+    private long recordGeneration(String producerId, String pathNames, long contentBits, OptionalLong lastGeneration) {
+        String key = deriveProducerId(
+                "load-paths-", producerId, Hashing.sha256().hashString(pathNames, StandardCharsets.UTF_8));
         OptionalLong recorded = requests.findLastBatchNumber(key);
         if (recorded.isPresent() && (recorded.getAsLong() & CONTENT_MASK) == contentBits) {
             return recorded.getAsLong() >>> CONTENT_BITS;

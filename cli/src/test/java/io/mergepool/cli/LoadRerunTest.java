@@ -197,6 +197,20 @@ class LoadRerunTest {
     }
 
     @Test
+    void loadsFileThatWasEditedBackThroughItsDirectory() throws IOException {
+        String tenantName = createEventsWithDroppedColumns(1, 0);
+        Path file = directory.resolve("events.csv");
+        loadEvents(tenantName, Files.writeString(file, "id,c0\n1,5\n"));
+        loadEvents(tenantName, Files.writeString(file, "id,c0\n1,0\n"));
+        Files.writeString(file, "id,c0\n1,5\n");
+
+        assertThat(loadEvents(tenantName, directory)).startsWith("Loaded 1 rows");
+        assertThat(runSql(tenantName, "SELECT c0 FROM events")).isEqualTo("c0\n5\n");
+        assertThat(loadEvents(tenantName, directory)).startsWith("Stored nothing");
+        assertThat(loadEvents(tenantName, file)).startsWith("Stored nothing");
+    }
+
+    @Test
     void skipsEachOfSeveralFilesWithOneProducerId() throws IOException {
         String tenantName = createEventsWithDroppedColumns(0, 0);
         List<Path> files = List.of(

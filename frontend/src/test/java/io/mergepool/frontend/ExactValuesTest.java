@@ -37,6 +37,7 @@ class ExactValuesTest {
             SELECT id * 1::DOUBLE / 0, 1e-300, x < 1e-2 FROM t WHERE id = 1 => Infinity|1.0E-300|false
             SELECT (amount * amount * 1e0)::DOUBLE, ceil(amount * 1.5e-7), round(amount * 1.5e-7, 2) FROM t WHERE id = 2 => 1.5129E-32|1|0.00
             SELECT (whole * 1.1e0 * 3)::DOUBLE FROM t WHERE id IN (1, 4) ORDER BY id => 3.3;2.97E38
+            SELECT round(1700000000000 * id + amount * 0.000000001) FROM t WHERE id = 1 => 1700000000000
             SELECT amount * amount FROM t WHERE id = 2 => 0E-20
             SELECT a, b + 1 FROM (VALUES (1e-50, 0.5), (0.25, 'NaN'::DOUBLE), (5e-324, 1)) v (a, b) ORDER BY a => 4.9E-324|2.0;1.0E-50|1.5;0.25|NaN
             SELECT x * CASE id WHEN 1 THEN 1e-50 ELSE 1 END, x * 2, x + id, x * whole FROM t WHERE id = 1 => 2.0E-51|0.4|1.2|0.2

@@ -98,14 +98,20 @@ final class ArithmeticBinder {
 
     /** Returns a product that is checked if the limit of 38 digits can affect it, so that a cast to DOUBLE can avoid that limit. */
     private static Expression createCheckedProduct(Expression left, Expression right) {
-        Expression product = createArithmetic(ScalarFunction.MULTIPLY, left, right);
-        ColumnType type = product.type();
+        if (TypeRules.getCommonType(List.of(left, right), DESCRIPTION).kind() != TypeKind.DECIMAL) {
+            return createArithmetic(ScalarFunction.MULTIPLY, left, right);
+        }
+        ColumnType type = TypeRules.getProductType(left, right);
         boolean hasCheckedFactor = Stream.of(left, right)
                 .anyMatch(factor -> !Calls.findArguments(factor, ScalarFunction.CHECKED_MULTIPLY)
                         .isEmpty());
-        return type.kind() == TypeKind.DECIMAL && (hasCheckedFactor || type.precision() == ColumnType.MAX_PRECISION)
-                ? Calls.createCall(ScalarFunction.CHECKED_MULTIPLY, type, toDecimal(left), toDecimal(right))
-                : product;
+        return Calls.createCall(
+                hasCheckedFactor || type.precision() == ColumnType.MAX_PRECISION
+                        ? ScalarFunction.CHECKED_MULTIPLY
+                        : ScalarFunction.MULTIPLY,
+                type,
+                toDecimal(left),
+                toDecimal(right));
     }
 
     /** Returns the unbound parameter that stands for the result, if the other operand is one too or is an integer constant. */
@@ -138,9 +144,7 @@ final class ArithmeticBinder {
         }
         return Calls.createCall(
                 operation == ScalarFunction.DIVIDE ? ScalarFunction.CHECKED_DIVIDE : operation,
-                operation == ScalarFunction.MULTIPLY
-                        ? TypeRules.getProductType(left, right)
-                        : TypeRules.getDecimalResultType(operation, left, right),
+                TypeRules.getDecimalResultType(operation, left, right),
                 toDecimal(left),
                 toDecimal(right));
     }

@@ -1,0 +1,11 @@
+# A small constant factor made later arithmetic overflow
+
+**Found by:** an independent model tester.
+
+**How it showed:** `total + amount * 0.000000001` failed from a `total` of 1e12 on. It was a regression of the [fix for small products](small-product-becomes-zero.md).
+
+**Cause:** Every product with a small constant got a larger scale, which a later sum kept at the cost of its integer digits.
+
+**Fix:** Only the checked products of a statement with an exponent literal get that scale. `total + amount * 1e-9` is therefore still refused from 1e12 on, with an error; `1e-9::DOUBLE` gives the result of 0.4.0.
+
+**Test:** A row of `ExactValuesTest`.
