@@ -15,6 +15,7 @@ import java.sql.Statement;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.Calendar;
+import java.util.List;
 import java.util.Locale;
 import java.util.TimeZone;
 import org.junit.jupiter.api.AfterAll;
@@ -80,6 +81,36 @@ final class PostgresMixedTimesTest {
     @ValueSource(strings = {SUBQUERY_SQL, SELECT_LIST_SQL, HAVING_SQL, IN_LIST_SQL})
     void matchesDateInUtc(String sql) throws SQLException {
         assertThat(countMatches(sql, ZoneId.of("UTC"))).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "d = date_trunc('day', coalesce(?, date_trunc('month', d)))",
+                "date_diff('day', coalesce(?, date_trunc('month', d)), d) = 0",
+                "d = date_trunc('month', CAST(? AS TIMESTAMP))",
+                "extract(day FROM timestampadd(DAY, 1, ?)) = 2"
+            })
+    void readsFieldsOfNestedDate(String condition) throws SQLException {
+        for (ZoneId zone : List.of(WESTERN_ZONE, ZoneId.of("Europe/Berlin"))) {
+            assertThat(countMatches("SELECT count(*) FROM dues WHERE " + condition, zone))
+                    .as(zone.getId())
+                    .isOne();
+        }
+    }
+
+    @Test
+    @ExpectedFailure("A choice keeps its date's offset through an added interval")
+    void matchesDateInChoiceWithInterval() throws SQLException {
+        String sql = "SELECT count(*) FROM dues WHERE d + 1 = coalesce(?, date_trunc('month', d)) + INTERVAL '1 day'";
+        assertThat(countMatches(sql, WESTERN_ZONE)).isOne();
+    }
+
+    @Test
+    @ExpectedFailure("A choice keeps its date's offset through a subquery's column")
+    void matchesDateInChoiceOfSubquery() throws SQLException {
+        String sql = "SELECT count(*) FROM dues WHERE d = (SELECT greatest(?, max(d) - INTERVAL '1 year') FROM dues)";
+        assertThat(countMatches(sql, WESTERN_ZONE)).isOne();
     }
 
     @Test

@@ -55,6 +55,11 @@ final class DateParameters {
         };
     }
 
+    /** Returns {@code time} without the offsets of its dates if it can select no instant, for a function that reads its fields. */
+    Expression dropOffsetsIfZoneless(Expression time) {
+        return !datesByLocalTime.isEmpty() && areZoneless(List.of(time)) ? dropOffsets(time) : time;
+    }
+
     private boolean areZoneless(List<Expression> times) {
         return times.stream().allMatch(time -> allocator.isZoneless(dropOffsets(time)));
     }

@@ -109,8 +109,8 @@ final class FunctionBinder {
                     "second",
                     "epoch" -> bindExtraction(name, getOperands(1).getFirst());
             case "date_trunc" -> {
-                Expression time = Calls.removeDateCast(
-                        coercions.requireTime(getOperands(2).getLast(), name));
+                Expression time =
+                        Calls.removeDateCast(requireCalendarTime(getOperands(2).getLast()));
                 yield Calls.createCast(
                         Calls.createCall(
                                 ScalarFunction.DATE_TRUNC,
@@ -324,7 +324,7 @@ final class FunctionBinder {
                 : Calls.createCall(
                         ScalarFunction.EXTRACT,
                         field == TimeField.EPOCH ? DOUBLE : BIGINT,
-                        Calls.removeDateCast(coercions.requireTime(source, name)),
+                        Calls.removeDateCast(requireCalendarTime(source)),
                         Calls.createText(field.name()));
     }
 
@@ -340,8 +340,12 @@ final class FunctionBinder {
         return Intervals.createDifference(
                 function,
                 unit,
-                coercions.requireTime(times.getFirst(), name),
-                coercions.requireTime(times.getLast(), name));
+                countsDates ? requireCalendarTime(times.getFirst()) : coercions.requireTime(times.getFirst(), name),
+                countsDates ? requireCalendarTime(times.getLast()) : coercions.requireTime(times.getLast(), name));
+    }
+
+    private Expression requireCalendarTime(Operand time) {
+        return coercions.dates.dropOffsetsIfZoneless(coercions.requireTime(time, name));
     }
 
     private TimeField bindUnit() {
