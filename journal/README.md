@@ -112,6 +112,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [Why the comparison with DuckDB missed the wrong answers of 0.2.0](repeated-query-comparison.md)
 - [Tests that failed without a change](flaky-tests.md)
 - [Tests that were changed after a failure](weakened-tests.md)
+- [Independent checks since 0.4.0](independent-checks.md)
 - [Triage of the failures and limits that were known in 0.2.0](known-limits.md)
 
 ## Measurements

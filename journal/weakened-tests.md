@@ -92,3 +92,22 @@ Independent model testers judged these from their diffs, and ran none of the tes
 | `readsLaterRowsWhileMergeReplacesTheirFile` uses the coordinator's loop | As strict: same final assertion, and the commit must succeed |
 | `deleted_tenant_values_stay_in_cache.py` also finds masked values | As strict: it keeps the plain search and adds one |
 | `missing_log_stream_reports_invalid_token.py`: the control deletes the copy too | As strict: the trigger is unchanged |
+| 50bbc4a4: FileStagerTest, write_parquet_edge_cases.py, ExactValuesTest, PostgresProtocolTest, compare_psycopg.py | Only added cases. As strict |
+| 50bbc4a4: PostgresComparisonTest.DIGIT_LIMIT_ERROR | Stricter: it tolerates fewer messages. The other changes add cases |
+| 18102d4c: LoadRerunTest, AnnouncedColumnsTest | Only added cases. As strict |
+| 18102d4c: StatementCancellationTest expects CANCEL_UNCONFIRMED in two tests | Follows the changed behavior, and the assertions on rows remain. Weaker in one respect: no Java test now requires CANCEL_STOPPED by name (line 134 only branches on it) |
+| 4c1b388e | Adds a test and changes none |
+| 6ee5264e: RevocationTest, SystemRelationSnapshotTest | Formatting only |
+| 6ee5264e: TenantCatalogTest | Added tests and an extracted helper. As strict |
+| 35bd551a: TestGroup | The PUT rate became a field with the same default. As strict |
+| 35bd551a: InMemoryWarehouse | Adapted to the new interface. Only its removed lines were read; none is an assertion |
+| 0cb6df85 `WaitingCommitsTest`: second constructor argument `Long.MAX_VALUE` | As strict: no assertion changed. It does not exercise the new small-record limit |
+| 0cb6df85 `RandomScenario`: draws the leader's capacity from 32 KiB, 256 KiB and unlimited | Wider. The extra draw changes what each fixed seed runs, and only a third of the seeds keep an unlimited leader |
+| 0cb6df85 `ScriptedCluster`: `leaderCapacityBytes`, unlimited by default | As strict |
+| 619f9094 `ExecutorWorkerTest`: the helper sets a job id | As strict: no assertion changed |
+| 0cbbda78 `BacklogTest`; 7f42fcc5 `InMemoryFileCache`; 6ae21235 `AddedColumnsTest`; 1acbb91a `BatchBufferTest` | The diffs only add lines; the added lines were not reviewed |
+| c8fbcc59 `AttemptTest`, `InMemoryEnvironment`, `MergerPropertyTest`, `OverlapTest`, `ShortJobLimitTest`; 619f9094 `AttemptTest`, `FakeMerge` | The diffs only add lines; the added lines were not reviewed |
+| 47e12833, aaf66b5e, d34e95c4 | No existing test changed |
+
+Four weaker ones have been restored, and only the first two of those restorations were reviewed: `DIGIT_LIMIT_ERROR`, the expressions of the deleted exponent test (`ExactValuesTest`), the stored rows of
+format version 1 (`LegacyRepeatTest`), and a confirmed cancellation (`RunningStatementTest`). The new phase in `ScenarioSequenceTest` has had no review.

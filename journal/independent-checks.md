@@ -1,0 +1,36 @@
+# Independent checks since 0.4.0
+
+Each check was made by a model tester who had written none of the code, on real processes of a busy machine, so none judged latency. The table counts new bugs.
+
+| Code | Subject | Lost data, wrong answer or leak | Hang or starvation | Other broken promise | Of these, regressions |
+|---|---|---|---|---|---|
+| c9f7edbc | The core, with 59,000 recorded operations under faults | 1 | 3 | 0 | |
+| c9f7edbc | Clients and SQL | 3 | 0 | 2 | |
+| c9f7edbc | The operator's tools, the pool and the store | 2 | 0 | 2 | |
+| 66847159 | The fixes of values and clients | 3 | 0 | 1 | 4 |
+| Up to 68f4a6a6 | The fixes of the catalog, repeats and cancellation | 2 | 0 | 2 | 1 |
+| f386b5cf | The fixes of stored objects and bulk admission, with upgrades from 0.2.0 to 0.4.0 | 0 | 1 | 0 | 1 |
+| 18102d4c | The second fixes of values, `load` and cancellation; an outdated catalog replica | 2 | 0 | 1 | 1 |
+| 18102d4c | The fixes of memory, on nodes and executors | 0 | 0 | 0 | 0 |
+
+No check has yet covered the fixes of partition drops, of the variance of decimals, of `COPY`'s timeout, or those of the last two finds in values and `load`.
+
+## Leads
+
+Seen once or read, and not reproduced.
+
+- A quiet tenant's one-row writes were refused for backlog during another's large ingests with node faults.
+- 150 `ADD COLUMN`s on 300 shards with a backlog raised it to twice the byte bound.
+- One sample of `bench extremes` had 42% of the heap unreserved, 3 s after a `DROP TABLE`.
+- A paused node answered `SELECT 1` on an open connection after the leader had refused its token.
+- After a restore to a store without CRC32C checksums, each metadata read of an old base file may download the whole object.
+- Another tenant's feed may evict conflict hashes, and cause a spurious 40001.
+- `table verify` may report a store outage as a damaged file. `compact --wait` may return before a partition drop is flushed.
+- A handover longer than 15 s may skip the grace period of SIGTERM. An aborted bulk commit may delete staged files that an executor still reads.
+- pgjdbc's `autosave=always` reaches the limit of 1,000 savepoints.
+- Seed 1258 at 68f4a6a6 found the stream's record absent. Two bugs of the record's copy were fixed afterwards, but later traces differ.
+
+## Earlier reproductions
+
+At 18102d4c, 117 scripts for bugs of earlier releases ran once each, and 112 passed. None showed its bug. Four ended in an error as they do on 0.4.0, because their trigger no longer exists. The fifth
+cannot find values in the cache, whose index blocks are now masked; a copy that unmasks them passes. The ten scripts for the unchanged blob service did not run.
