@@ -113,6 +113,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [Tests that failed without a change](flaky-tests.md)
 - [Tests that were changed after a failure](weakened-tests.md)
 - [Independent checks since 0.4.0](independent-checks.md)
+- [What the fixes since 0.4.0 cost together](cost-of-fixes.md)
 - [Triage of the failures and limits that were known in 0.2.0](known-limits.md)
 
 ## Measurements

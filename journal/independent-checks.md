@@ -34,3 +34,5 @@ Seen once or read, and not reproduced.
 
 At 18102d4c, 117 scripts for bugs of earlier releases ran once each, and 112 passed. None showed its bug. Four ended in an error as they do on 0.4.0, because their trigger no longer exists. The fifth
 cannot find values in the cache, whose index blocks are now masked; a copy that unmasks them passes. The ten scripts for the unchanged blob service did not run.
+
+At f2b545fc, the 62 scripts for the losses, wrong answers, leaks and crashes of 0.4.0 ran once more, and all passed. Each had passed three times in a row after its own fix.
