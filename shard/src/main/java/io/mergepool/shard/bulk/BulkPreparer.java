@@ -153,6 +153,7 @@ public final class BulkPreparer {
                         .sum();
         double deadFraction = Math.min(1, (double) deadRowCount / Math.max(1, KeyRanges.sumRows(baseFiles)));
         return shard.getBacklog().estimateRowKeyBytes()
+                + shard.getBacklog().estimateRemovedFileBytes()
                 + Math.max(
                         (long) (deadFraction * BaseFileMemory.estimateFileBytes(baseFiles)),
                         BaseFileMemory.estimateFileBytes(

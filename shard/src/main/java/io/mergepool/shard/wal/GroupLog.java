@@ -208,6 +208,9 @@ public final class GroupLog implements TenantCatalogs {
             fetchDemands(request.getStreamIndex());
             return CompletableFuture.completedFuture(LogResponse.getDefaultInstance());
         }
+        if (request.hasWitnessedTerm()) {
+            return CompletableFuture.completedFuture(leaders.witness.handleRequest(request));
+        }
         if (request.hasPositionQuery()) {
             return CompletableFuture.supplyAsync(
                     () -> LogResponse.newBuilder()

@@ -1,21 +1,33 @@
 package io.mergepool.shard.wal;
 
 import io.mergepool.common.SafetyRule;
+import io.mergepool.protocol.LeaseWitness;
 import io.mergepool.protocol.StreamRecord;
+import io.mergepool.shard.HostContext;
+import io.mergepool.shard.ownership.NodeMember;
 import io.mergepool.store.SendTime;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a leader confirm reads. Reading the stream's record and finding the own term there renews the lease, from when
  * that request was sent. A successor serves nothing until such a lease has run out. Renewal thus costs GETs, not PUTs.
+ *
+ * <p>If the record names {@link LeaseWitnesses}, a renewal lasts longer than a stall of the store, but only together with a witness's
+ * grant. A successor that reaches the witnesses then waits only for their last grants.
  */
 final class LeaderLease {
     private record Renewal(long number, SendTime sendTime) {}
 
     /** Covers the difference between two clocks' rates. */
     private static final double SUCCESSOR_WAIT_FACTOR = 1.1;
+
+    /** With witnesses, a renewal lasts for so many lease durations. */
+    private static final int EXTENSION_FACTOR = 4;
 
     // In leader timeouts.
     private static final double BUSY_RENEWAL_INTERVAL = 0.15;
@@ -28,30 +40,50 @@ final class LeaderLease {
 
     private final LeaderTerm term;
     private final Duration duration;
+    private final Duration extendedDuration;
     private final Runnable renewalListener;
+    private final LeaseWitnesses witnesses;
     private @Nullable Renewal lastRenewal;
     private long sentRenewalCount;
     private long lastLatencyNanos;
     private long lastSendNanos;
+    private long lastWitnessRoundNanos;
     private long lastResponseNanos;
     private long lastUseNanos;
     private int inFlightCount;
 
-    LeaderLease(LeaderTerm term, Runnable renewalListener) {
+    LeaderLease(
+            LeaderTerm term, TermWitness localWitness, Supplier<List<NodeMember>> members, Runnable renewalListener) {
         this.term = term;
         this.duration = term.configuration.getLeaderLease();
+        this.extendedDuration = duration.multipliedBy(EXTENSION_FACTOR);
         this.renewalListener = renewalListener;
+        this.witnesses = new LeaseWitnesses(term, localWitness, members, renewalListener);
         lastSendNanos = term.loop.getNanoTime();
         lastResponseNanos = lastSendNanos;
+        lastWitnessRoundNanos = lastSendNanos;
         lastUseNanos = lastSendNanos;
         lastLatencyNanos = MAX_EXCUSED_LATENCY.toNanos();
     }
 
-    /** Returns how long after replacing {@code previous} its leader may still confirm reads. */
+    /** Returns how long the leader of {@code previous} may trust a grant or, without witnesses, a renewal. */
     static Duration computeSuccessorWait(StreamRecord previous) {
         return previous.getLeaderId().isEmpty() || SafetyRule.NEW_LEADER_WAITS_FOR_PREVIOUS_LEASE.isRemoved()
                 ? Duration.ZERO
                 : Duration.ofMillis((long) (SUCCESSOR_WAIT_FACTOR * previous.getLeaseMillis()));
+    }
+
+    /** Completes when no earlier leader can confirm a read any more. Call it once this term has replaced {@code previous}. */
+    CompletableFuture<Void> awaitEarlierLeases(StreamRecord previous) {
+        Duration wait = computeSuccessorWait(previous);
+        CompletableFuture<Void> expiry = new CompletableFuture<>();
+        if (previous.getWitnessesCount() > 0) {
+            HostContext.forwardOutcome(witnesses.revokeEarlierGrants(previous, wait), expiry);
+        }
+        term.scheduleTask(
+                wait.multipliedBy(previous.getWitnessesCount() > 0 ? EXTENSION_FACTOR : 1),
+                () -> expiry.complete(null));
+        return expiry;
     }
 
     long getSentRenewalCount() {
@@ -65,13 +97,27 @@ final class LeaderLease {
      * @param earlierRenewalCount the result of {@link #getSentRenewalCount} when the read arrived
      */
     boolean confirmRead(long earlierRenewalCount) {
-        boolean isValid = lastRenewal != null
-                && (lastRenewal.number() > earlierRenewalCount
-                        || lastRenewal.sendTime().isWithin(term.loop, duration));
-        if (!isValid && inFlightCount == 0) {
+        Renewal renewal = lastRenewal;
+        if (renewal != null
+                && (renewal.number() > earlierRenewalCount
+                        || witnesses.matchesAllRecords(recorded -> isValid(renewal, recorded)))) {
+            return true;
+        }
+        if (inFlightCount == 0) {
             renewLease();
         }
-        return isValid;
+        renewGrantsIfDue(BUSY_RENEWAL_INTERVAL);
+        return false;
+    }
+
+    private boolean isValid(Renewal renewal, List<LeaseWitness> recordedWitnesses) {
+        if (recordedWitnesses.isEmpty()) {
+            return renewal.sendTime().isWithin(term.loop, duration);
+        }
+        return (renewal.sendTime().isWithin(term.loop, extendedDuration)
+                        || SafetyRule.GRANT_NEEDS_RECENT_RECORD_READ.isRemoved())
+                && (recordedWitnesses.stream().anyMatch(witnesses::hasValidGrant)
+                        || SafetyRule.EXTENDED_LEASE_NEEDS_GRANT.isRemoved());
     }
 
     /** Keeps the lease valid for a while, so that further reads need not wait for a renewal. */
@@ -89,10 +135,20 @@ final class LeaderLease {
         lastLatencyNanos = Math.min(lastResponseNanos - sendNanos, MAX_EXCUSED_LATENCY.toNanos());
     }
 
-    void handleTick() {
+    void handleTick(boolean isServing) {
         double interval = term.hasElapsed(lastUseNanos, BUSY_DURATION) ? IDLE_RENEWAL_INTERVAL : BUSY_RENEWAL_INTERVAL;
         if (inFlightCount < MAX_IN_FLIGHT_COUNT && term.hasElapsed(lastSendNanos, interval)) {
             renewLease();
+        }
+        renewGrantsIfDue(witnesses.hasMissedRound() ? BUSY_RENEWAL_INTERVAL : interval);
+        witnesses.selectWitnesses(isServing || SafetyRule.WITNESSES_STAY_UNTIL_TERM_SERVES.isRemoved());
+    }
+
+    /** @param interval in leader timeouts */
+    private void renewGrantsIfDue(double interval) {
+        if (term.hasElapsed(lastWitnessRoundNanos, interval)) {
+            lastWitnessRoundNanos = term.loop.getNanoTime();
+            witnesses.renewGrants();
         }
     }
 

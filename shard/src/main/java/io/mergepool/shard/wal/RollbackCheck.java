@@ -1,5 +1,6 @@
 package io.mergepool.shard.wal;
 
+import com.google.common.collect.Comparators;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
@@ -10,6 +11,7 @@ import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.PositionQuery;
 import io.mergepool.protocol.PositionReport;
 import io.mergepool.protocol.ShardId;
+import io.mergepool.protocol.StreamRecord;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.ownership.NodeMember;
 import io.mergepool.shard.ownership.StoredManifest;
@@ -37,28 +39,37 @@ final class RollbackCheck {
         this.term = term;
     }
 
-    /** Completes when every member has answered or failed, or after {@code timeout}. */
-    CompletableFuture<Void> queryMembers(List<NodeMember> members, Duration timeout) {
+    /**
+     * Completes when every member has answered, failed or timed out. The leader of {@code previous}, which has usually just been
+     * silent for the leader timeout, gets only one tick.
+     */
+    CompletableFuture<Void> queryMembers(List<NodeMember> members, StreamRecord previous) {
+        Duration tickInterval = term.configuration.getTickInterval();
+        Duration timeout = Comparators.max(LeaderLease.computeSuccessorWait(previous), tickInterval);
+        return HostContext.combineFutures(members.stream()
+                .filter(member -> !member.nodeId().equals(term.host.nodeId)
+                        && SafetyRule.NEW_LEADER_QUERIES_MEMBER_POSITIONS.isEnforced())
+                .map(member ->
+                        queryMember(member, member.nodeId().equals(previous.getLeaderId()) ? tickInterval : timeout))
+                .toList());
+    }
+
+    private CompletableFuture<Void> queryMember(NodeMember member, Duration timeout) {
         LogRequest request = LogRequest.newBuilder()
                 .setStreamIndex(term.streamIndex)
                 .setPositionQuery(PositionQuery.getDefaultInstance())
                 .build();
-        List<CompletableFuture<LogResponse>> calls = members.stream()
-                .filter(member -> !member.nodeId().equals(term.host.nodeId)
-                        && SafetyRule.NEW_LEADER_QUERIES_MEMBER_POSITIONS.isEnforced())
-                .map(member -> term.host
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        term.handleResult(
+                term.host
                         .environment
                         .logTransport()
                         .callLeader(member.nodeId(), member.address(), request)
-                        .exceptionally(_ -> LogResponse.getDefaultInstance()))
-                .toList();
-        CompletableFuture<Void> result = new CompletableFuture<>();
-        term.handleResult(
-                HostContext.combineFutures(calls.stream()
-                        .map(call -> call.thenAcceptAsync(
-                                response -> addReport(response.getPositionReport()), term::executeOnLoop))
-                        .toList()),
-                _ -> result.complete(null));
+                        .exceptionally(_ -> LogResponse.getDefaultInstance()),
+                response -> {
+                    addReport(response.getPositionReport());
+                    result.complete(null);
+                });
         term.scheduleTask(timeout, () -> result.complete(null));
         return result;
     }

@@ -41,6 +41,7 @@ final class StreamFollower {
 
     private final HostContext context;
     private final LogConfiguration configuration;
+    private final ReadConfirmer readConfirmer;
     private final SequencedSet<ShardLog> shards = new LinkedHashSet<>();
     private final Set<ShardLog> waitingShards = new LinkedHashSet<>();
     /** Those that were behind the position of a read. The fetch in flight may yet bring them there. */
@@ -66,6 +67,7 @@ final class StreamFollower {
         this.connection = new LeaderConnection(context, leaders, streamIndex, this::handleDamage);
         this.catalog = new CatalogReplica(context, connection, catalogListener);
         this.positionReader = new CommitPositionReader(context, connection, catalog);
+        this.readConfirmer = new ReadConfirmer(context, connection, catalog);
     }
 
     private void handleDamage(Throwable error) {
@@ -221,6 +223,7 @@ final class StreamFollower {
             return;
         }
         handleResponse(shardFetches, call.resultNow());
+        readConfirmer.startCall();
         // While the leader cannot deliver a shard's slots, immediate fetches for its demands would never end.
         boolean isComplete = call.resultNow().getEndSlotsList().stream()
                 .allMatch(endSlot -> endSlot >= call.resultNow().getCommittedEndSlot());
@@ -258,9 +261,13 @@ final class StreamFollower {
                 continue;
             }
             shard.finishPositionWaits();
-            shard.confirmReads(
-                    SafetyRule.READ_WAITS_FOR_LATER_FETCH.isEnforced() ? fetch.reads() : shard.listWaitingReads(),
-                    response.getCommittedEndSlot());
+            if (response.getIsUnconfirmed() && SafetyRule.UNCONFIRMED_FETCH_CONFIRMS_NO_READ.isEnforced()) {
+                readConfirmer.addShard(shard, fetch.position().getAttachment());
+            } else {
+                shard.confirmReads(
+                        SafetyRule.READ_WAITS_FOR_LATER_FETCH.isEnforced() ? fetch.reads() : shard.listWaitingReads(),
+                        response.getCommittedEndSlot());
+            }
             boolean isBehind = endSlot < response.getCommittedEndSlot();
             if (response.containsSlotErrors(index)) {
                 shard.handleError(new MergepoolException(ErrorCode.CORRUPT_DATA, response.getSlotErrorsOrThrow(index)));

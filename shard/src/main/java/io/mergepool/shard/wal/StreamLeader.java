@@ -1,6 +1,5 @@
 package io.mergepool.shard.wal;
 
-import com.google.common.collect.Comparators;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +53,7 @@ final class StreamLeader {
     private static final Duration RECOVERY_RETRY_INTERVAL = Duration.ofSeconds(2);
 
     private final LeaderTerm term;
+    private final Supplier<List<NodeMember>> members;
     private final Runnable localDemandListener;
     private final LeaderLease lease;
     private final MemoryReservation memory;
@@ -67,10 +68,15 @@ final class StreamLeader {
     private boolean isResigning;
 
     /** @param localDemandListener takes the place of a DemandNotification to this node */
-    StreamLeader(LeaderTerm term, Runnable localDemandListener) {
+    StreamLeader(
+            LeaderTerm term,
+            TermWitness localWitness,
+            Supplier<List<NodeMember>> members,
+            Runnable localDemandListener) {
         this.term = term;
+        this.members = members;
         this.localDemandListener = localDemandListener;
-        this.lease = new LeaderLease(term, this::resumeCalls);
+        this.lease = new LeaderLease(term, localWitness, members, this::resumeCalls);
         this.memory = term.host.environment.memory().createReservation(MemoryManager.NO_TENANT, MemoryUse.LOG);
         var _ = term.termination.thenRun(() -> {
             MergepoolException error = term.createEndedError();
@@ -80,20 +86,17 @@ final class StreamLeader {
     }
 
     /** Completes with the stream's record once this node, or another, has claimed the next term. */
-    CompletableFuture<StreamRecord> claimStream(List<NodeMember> members) {
-        Duration wait = LeaderLease.computeSuccessorWait(term.getStream().record());
+    CompletableFuture<StreamRecord> claimStream() {
+        StreamRecord previous = term.getStream().record();
         long claimNanos = term.loop.getNanoTime();
         CompletableFuture<Void> claim = term.editRecord(record -> record.setTerm(term.number)
                 .setLeaderId(term.host.nodeId)
                 .setLeaderAddress(term.host.configuration.address())
                 .setLeaseMillis(term.configuration.getLeaderLease().toMillis()));
         term.handleResult(claim, _ -> {
-            CompletableFuture<Void> expiry = new CompletableFuture<>();
-            term.scheduleTask(wait, () -> expiry.complete(null));
             lease.recordResponse(claimNanos);
-            Duration queryTimeout = Comparators.max(wait, term.configuration.getTickInterval());
-            recoverStream(HostContext.combineFutures(
-                    List.of(expiry, term.rollbackCheck.queryMembers(members, queryTimeout))));
+            recoverStream(HostContext.combineFutures(List.of(
+                    lease.awaitEarlierLeases(previous), term.rollbackCheck.queryMembers(members.get(), previous))));
             term.clearRefusalWhenWritable();
             handleTick();
         });
@@ -186,7 +189,7 @@ final class StreamLeader {
             term.scheduleTask(term.configuration.leaderTimeout().multipliedBy(REFUSED_SLOT_TIMEOUT), term::endTerm);
             return;
         }
-        lease.handleTick();
+        lease.handleTick(parts != null && !isResigning);
         term.memory.updateWindows();
         if (parts != null && !isResigning) {
             parts.commits().handleTick();
@@ -230,13 +233,7 @@ final class StreamLeader {
             call.result().completeExceptionally(recoveryError);
         } else if (serving == null
                 || isResigning
-                || ((request.getFetch().getIsForRead()
-                                || request.getFetch().getIsForStatus()
-                                || request.getCatalogFetch().getIsForRead()
-                                || request.getCommit().hasCatalogEdit()
-                                || request.hasIndexQuery())
-                        && SafetyRule.LEADER_CONFIRMS_READS_UNDER_LEASE.isEnforced()
-                        && !lease.confirmRead(call.earlierRenewalCount()))) {
+                || (request.getFetch().getOwnerId().isEmpty() && lacksConfirmation(call))) {
             waitingCalls.add(call);
         } else if (request.hasCommit()) {
             serving.commits().handleCommit(request, call.result());
@@ -272,6 +269,7 @@ final class StreamLeader {
                     .forEach(position ->
                             serving.admission().recordOwnerPosition(position.getShard(), position.getNextSlot()));
             LogResponse.Builder response = serving.delivery().answerFetch(request.getFetch());
+            response.setIsUnconfirmed(!request.getFetch().getOwnerId().isEmpty() && lacksConfirmation(call));
             serving.commits().handleFetch(request.getFetch(), response);
             call.result()
                     .complete(response.setStoredBytes(serving.pipeline().getStoredBytes())
@@ -280,6 +278,18 @@ final class StreamLeader {
                             .setStoreRefusal(term.findRefusal().orElse(""))
                             .build());
         }
+    }
+
+    /** Returns whether {@code call} needs the lease, and that is not valid. */
+    private boolean lacksConfirmation(Call call) {
+        LogRequest request = call.request();
+        return (request.getFetch().getIsForRead()
+                        || request.getFetch().getIsForStatus()
+                        || request.getCatalogFetch().getIsForRead()
+                        || request.getCommit().hasCatalogEdit()
+                        || request.hasIndexQuery())
+                && SafetyRule.LEADER_CONFIRMS_READS_UNDER_LEASE.isEnforced()
+                && !lease.confirmRead(call.earlierRenewalCount());
     }
 
     private void resumeCalls() {
@@ -305,6 +315,7 @@ final class StreamLeader {
                 .runAfterCommit(() -> term.handleResult(
                         term.editRecord(record -> serving.trimmer()
                                 .setCommittedEndSlot(record)
+                                .clearWitnesses()
                                 .clearLeaderId()
                                 .clearLeaderAddress()),
                         _ -> term.endTerm()));

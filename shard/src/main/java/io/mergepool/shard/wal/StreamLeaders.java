@@ -25,6 +25,7 @@ import java.util.random.RandomGenerator;
 /** The streams that this node leads. Thread-safe: it moves each call to the leader loop. */
 final class StreamLeaders {
     final LeaseStamper leaseStamper;
+    final TermWitness witness;
 
     private final HostContext host;
     private final SenderFence senderFence;
@@ -51,6 +52,7 @@ final class StreamLeaders {
         this.localDemandListener = localDemandListener;
         this.host = host;
         this.members = members;
+        this.witness = new TermWitness(host.loop);
         this.loop = host.environment.leaderLoop();
         this.random = new SplittableRandom(host.environment.random().nextLong());
         this.memory = new LeaderMemory(
@@ -130,13 +132,14 @@ final class StreamLeaders {
             }
             Optional.ofNullable(leadersByStream.get(streamIndex)).ifPresent(StreamLeader::endTerm);
             LeaderTerm term = new LeaderTerm(host, senderFence, memory, streamIndex, observed, random);
-            StreamLeader leader = new StreamLeader(term, () -> localDemandListener.accept(streamIndex));
+            StreamLeader leader =
+                    new StreamLeader(term, witness, members, () -> localDemandListener.accept(streamIndex));
             leadersByStream.put(streamIndex, leader);
             var _ = term.termination.thenRun(() -> {
                 leadersByStream.remove(streamIndex, leader);
                 memory.updateWindows();
             });
-            HostContext.forwardOutcome(leader.claimStream(members.get()), result);
+            HostContext.forwardOutcome(leader.claimStream(), result);
         });
     }
 

@@ -185,6 +185,11 @@ public final class ShardBacklog implements AutoCloseable {
         return keyMemory.estimateRowBytes(getRowCount(), deltaBytes + unflushedBytes);
     }
 
+    /** Returns the metadata that is counted beyond that of the manifest's files, as it is from an install to the next measurement. */
+    public long estimateRemovedFileBytes() {
+        return Math.max(0, fileMetadataBytes - fileKeyBytes);
+    }
+
     /** See {@link Backlog#findRefusal(SuccessorBacklogs.ShardUsage, BacklogSize, long)}. */
     Optional<MergepoolException> findRefusal(BacklogSize writeSize, long firstChunkBytes) {
         if (isLoaded && largeRowBytes >= MAX_ADMITTED_LARGE_ROW_BYTES) {
