@@ -22,6 +22,7 @@ public final class HostMetrics {
     public final Counter mutationConflicts;
     public final Counter logBytes;
     public final Counter headroomDemands;
+    public final Counter commitRetries;
     public final Counter leaderTerms;
     public final Counter flushedFiles;
     public final Counter installedJobs;
@@ -46,6 +47,7 @@ public final class HostMetrics {
         mutationConflicts = registry.counter("mergepool.mutation.conflicts");
         logBytes = registry.counter("mergepool.wal.bytes");
         headroomDemands = registry.counter("mergepool.wal.headroom.demands");
+        commitRetries = registry.counter("mergepool.wal.commit.retries");
         leaderTerms = registry.counter("mergepool.wal.leader.terms");
         flushedFiles = registry.counter("mergepool.flushed.files");
         installedJobs = registry.counter("mergepool.installed.jobs");

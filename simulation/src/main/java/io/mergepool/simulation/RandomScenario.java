@@ -377,6 +377,8 @@ final class RandomScenario {
     }
 
     private void checkMergedShard(ReferenceShard reference) {
+        // A node that learns of a restarted member late may have moved the shard since its merge.
+        pollUntil(() -> cluster.findClaimants(reference.id).size() == 1, Invariant.PROGRESS, this::describeNodes);
         SimulatedNode owner = cluster.findClaimants(reference.id).getFirst();
         Map<Long, TestTable.Row> rows = TestTable.readRows(simulator, owner.host.acquireSnapshot(reference.id));
         if (workload == Workload.SHARDS) {

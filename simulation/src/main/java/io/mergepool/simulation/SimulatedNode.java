@@ -32,6 +32,7 @@ import java.util.function.Supplier;
 final class SimulatedNode {
     final SimulatedProcess process;
     final MemoryManager memory;
+    final SimpleMeterRegistry metrics = new SimpleMeterRegistry();
     final StorageShardHost host;
     final BlindWriter writer;
     final TableEditor editor;
@@ -89,7 +90,7 @@ final class SimulatedNode {
                         this::runBackgroundTask,
                         jobQueue,
                         memory,
-                        new SimpleMeterRegistry()));
+                        metrics));
         writer = new BlindWriter(cluster, host);
         editor = new TableEditor(cluster, this);
         jobOwner = cluster.attemptChecker.observeOwner(this);

@@ -12,10 +12,10 @@ import java.util.Map;
  * table, and an evicted table as an access of all tables. Leader loop only.
  */
 final class AccessWindow {
-    private record Access(long slot, TableKeys keys, long chainId) {}
-
     private static final class TableAccesses {
-        final Deque<Access> accesses = new ArrayDeque<>(1);
+        /** No block is empty. */
+        final Deque<AccessBlock> blocks = new ArrayDeque<>(1);
+
         long lastEvictedSlot = -1;
     }
 
@@ -42,7 +42,10 @@ final class AccessWindow {
             return;
         }
         TableAccesses table = tablesById.computeIfAbsent(keys.tableId(), _ -> new TableAccesses());
-        table.accesses.add(new Access(slot, keys, chainId));
+        if (table.blocks.isEmpty() || table.blocks.getLast().isFull()) {
+            table.blocks.add(new AccessBlock());
+        }
+        table.blocks.getLast().addAccess(new AccessBlock.Access(slot, keys, chainId));
         evictionQueue.add(table);
         accessBytes += keys.computeSizeBytes();
         while (getSizeBytes() > maxBytes && !evictionQueue.isEmpty()) {
@@ -55,18 +58,21 @@ final class AccessWindow {
 
     private void evictOldestAccess() {
         TableAccesses table = evictionQueue.removeFirst();
-        Access access = table.accesses.removeFirst();
-        table.lastEvictedSlot = access.slot;
-        accessBytes -= access.keys.computeSizeBytes();
+        AccessBlock.Access access = table.blocks.getFirst().removeFirstAccess();
+        table.lastEvictedSlot = access.slot();
+        accessBytes -= access.keys().computeSizeBytes();
+        if (table.blocks.getFirst().isEmpty()) {
+            accessBytes -= table.blocks.removeFirst().getSummaryBytes();
+        }
     }
 
     private void evictEmptyTables() {
         for (TableAccesses table : tablesById.values()) {
-            if (table.accesses.isEmpty()) {
+            if (table.blocks.isEmpty()) {
                 lastSlotOfEvictedTables = Math.max(lastSlotOfEvictedTables, table.lastEvictedSlot);
             }
         }
-        tablesById.values().removeIf(table -> table.accesses.isEmpty());
+        tablesById.values().removeIf(table -> table.blocks.isEmpty());
     }
 
     /**
@@ -81,12 +87,14 @@ final class AccessWindow {
             return true;
         }
         if (table != null) {
-            for (Access access : table.accesses.reversed()) {
-                if (access.slot < firstUncheckedSlot) {
+            for (AccessBlock block : table.blocks.reversed()) {
+                if (block.getLastSlot() < firstUncheckedSlot) {
                     break;
                 }
-                if ((access.chainId == 0 || access.chainId != readSet.getChainId())
-                        && matcher.overlapsKeys(access.keys)) {
+                long previousBytes = block.getSummaryBytes();
+                boolean hasAccess = block.hasAccess(matcher, firstUncheckedSlot, readSet.getChainId());
+                accessBytes += block.getSummaryBytes() - previousBytes;
+                if (hasAccess) {
                     return true;
                 }
             }

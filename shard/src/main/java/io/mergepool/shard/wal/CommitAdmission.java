@@ -2,7 +2,6 @@ package io.mergepool.shard.wal;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ErrorReason;
 import io.mergepool.common.MergepoolException;
@@ -11,6 +10,7 @@ import io.mergepool.protocol.BulkStep;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRefusal;
 import io.mergepool.protocol.DemandAnswer;
+import io.mergepool.protocol.FetchPosition;
 import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.LogFetch;
 import io.mergepool.protocol.LogRequest;
@@ -21,13 +21,10 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.bulk.BulkCommit;
 import io.mergepool.shard.ledger.DeduplicationIndex;
-import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 
 /**
  * Logs each commit record whole in one slot, or refuses it. A record waits while one of its shards is closed, unknown or without
@@ -56,9 +53,9 @@ final class CommitAdmission {
     private final ConflictDetector conflicts;
     private final StatementPriorities priorities;
     private final TombstoneHolds tombstoneHolds;
-    private final RecordChains chains = new RecordChains();
+    private final RecordChains chains;
+    private final CommitRetries retries;
     private long lastDemandId;
-    private boolean isWaitingForStore;
 
     CommitAdmission(
             LeaderTerm term,
@@ -83,7 +80,9 @@ final class CommitAdmission {
         long conflictBytes = Math.clamp(
                 term.host.configuration.backlogBound().maxBytes() / 16, MIN_CONFLICT_BYTES, MAX_CONFLICT_BYTES);
         this.conflicts = new ConflictDetector(pipeline.getOpenSlot(), term.loop.getNanoTime(), conflictBytes);
-        this.priorities = new StatementPriorities(term, conflictBytes);
+        this.retries = new CommitRetries(term, pipeline, this::tryCommit);
+        this.chains = new RecordChains(retries::signalCondition);
+        this.priorities = new StatementPriorities(term, conflictBytes, retries::signalCondition);
         this.tombstoneHolds = new TombstoneHolds(shards, pipeline, priorities, bulkCommits);
         this.lastDemandId = term.number << DEMAND_NUMBER_BITS;
     }
@@ -129,7 +128,7 @@ final class CommitAdmission {
             batch.shard = shard;
             if (shard != null && shard.isOwnerBeyond(pipeline.getOpenSlot())) {
                 MergepoolException error = term.createRollbackError(pipeline.getOpenSlot(), shard);
-                waitingCommits.removeCommit(commit);
+                stopWaiting(commit);
                 term.confirmDamage(() -> refuseCommit(commit, error));
                 return;
             }
@@ -155,9 +154,13 @@ final class CommitAdmission {
             pipeline.runAfterCommit(() -> {});
         }
 
-        if (commit.blockedBatches.isEmpty() && hasLogCapacity(commit) && (!index.isFull() || commit.mayUseReserve())) {
+        // A record without rows never waits behind rows.
+        boolean needsCapacity = commit.blockedBatches.isEmpty()
+                && !retries.hasCapacity(commit)
+                && OutboundRecords.hasRows(commit.request.getCommit());
+        if (commit.blockedBatches.isEmpty() && !needsCapacity && !isDelayedByIndexOrEdits(commit)) {
             logCommit(commit, claim);
-        } else if (tryWait(commit)) {
+        } else if (tryWait(commit, commit.listShardConditions(), needsCapacity)) {
             demands.addDemands(commit);
             if (commit.batches.stream().anyMatch(PendingCommit.Batch::isBulkCommit)) {
                 bulkCommits.setPreparing(
@@ -166,14 +169,12 @@ final class CommitAdmission {
                                 && commit.batches.stream()
                                         .allMatch(batch -> batch.shard != null && batch.shard.isOpen));
             }
-            retryWhenPipelineHasRoom();
         }
     }
 
-    /** A record without rows never waits behind rows. */
-    private boolean hasLogCapacity(PendingCommit commit) {
-        return !(pipeline.isFull() && OutboundRecords.hasRows(commit.request.getCommit()))
-                && !commit.catalogChange
+    private boolean isDelayedByIndexOrEdits(PendingCommit commit) {
+        return (index.isFull() && !commit.mayUseReserve())
+                || commit.catalogChange
                         .filter(change ->
                                 catalog.isDelayed(commit.request.getCommit().getCatalogEdit(), change))
                         .isPresent();
@@ -205,7 +206,7 @@ final class CommitAdmission {
             return true;
         }
         term.host.metrics.duplicateWrites.increment();
-        waitingCommits.removeCommit(commit);
+        stopWaiting(commit);
         Runnable answer = () -> answerCommit(
                 commit, LogResponse.newBuilder().setOutcome(outcome).setIsRepeat(outcome.hasRowCount()));
         if (SafetyRule.REPEAT_AT_LEADER_WAITS_FOR_ORIGINAL.isEnforced()) {
@@ -222,7 +223,7 @@ final class CommitAdmission {
             commit.catalogChange = catalog.checkRequest(commit.request.getCommit());
             return true;
         } catch (MergepoolException error) {
-            waitingCommits.removeCommit(commit);
+            stopWaiting(commit);
             if (error.getCode() == ErrorCode.CORRUPT_DATA) {
                 term.confirmDamage(() -> refuseCommit(commit, error));
             } else if (SafetyRule.CATALOG_REFUSAL_WAITS_FOR_EDITS.isRemoved()) {
@@ -251,7 +252,7 @@ final class CommitAdmission {
     }
 
     private void waitForIndex(PendingCommit commit, CompletableFuture<Void> read) {
-        if (!tryWait(commit)) {
+        if (!tryWait(commit, List.of(), false)) {
             return;
         }
         commit.isReadingIndex = true;
@@ -279,7 +280,7 @@ final class CommitAdmission {
         }
         Optional<CommitOutcome> outcome = bulkCommits.findBeginOutcome(commit);
         if (outcome.isPresent()) {
-            waitingCommits.removeCommit(commit);
+            stopWaiting(commit);
             pipeline.runAfterCommit(
                     () -> answerCommit(commit, LogResponse.newBuilder().setOutcome(outcome.get())));
             return false;
@@ -292,11 +293,16 @@ final class CommitAdmission {
     /** Returns false if {@code commit} waits for another statement, or is refused. */
     private boolean checkConflicts(PendingCommit commit) {
         StatementKeys keys = commit.statementKeys;
+        if (commit.isWaitingForPriority()) {
+            return false;
+        }
         // A chain has the priority of its first record.
-        commit.isDelayedByStatement = commit.readSet.getChainIndex() == 0 && priorities.isDelayed(commit);
-        if (commit.isDelayedByStatement) {
+        Optional<WaitCondition> delay =
+                commit.readSet.getChainIndex() == 0 ? priorities.findDelay(commit) : Optional.empty();
+        commit.isDelayedByStatement = delay.isPresent();
+        if (delay.isPresent()) {
             commit.blockedBatches.clear();
-            if (tryWait(commit) && keys != null) {
+            if (tryWait(commit, List.of(delay.get()), false) && keys != null) {
                 priorities.addPriority(commit, keys);
             }
             return false;
@@ -317,9 +323,10 @@ final class CommitAdmission {
 
     /** Returns false if {@code commit} waits for the record whose row it has read, or is refused because that is not logged. */
     private boolean checkPredecessor(PendingCommit commit, StatementKeys keys) {
-        boolean isWaiting = chains.waitForPredecessor(commit.readSet);
+        List<WaitCondition> conditions = chains.listWaitConditions(commit.readSet);
+        boolean isWaiting = !conditions.isEmpty();
         if (isWaiting && term.hasElapsed(commit.arrivalNanos, MAX_WAIT_FOR_PREDECESSOR)) {
-            endChain(commit);
+            chains.endChain(commit.readSet);
         }
         if (chains.hasEnded(commit.readSet)) {
             refuseConflict(commit, keys);
@@ -328,24 +335,18 @@ final class CommitAdmission {
         if (isWaiting) {
             commit.isDelayedByStatement = true;
             commit.blockedBatches.clear();
-            tryWait(commit);
+            tryWait(commit, conditions, false);
         }
         return !isWaiting;
-    }
-
-    private void endChain(PendingCommit commit) {
-        if (chains.endChain(commit.readSet)) {
-            term.scheduleTask(Duration.ZERO, this::retryDelayedCommits);
-        }
     }
 
     /** Answers once the conflicting record is committed, so that the next evaluation reads it. */
     private void refuseConflict(PendingCommit commit, StatementKeys keys) {
         term.host.metrics.mutationConflicts.increment();
-        waitingCommits.removeCommit(commit);
+        stopWaiting(commit);
         bulkCommits.recordConflict(commit);
         priorities.addPriority(commit, keys);
-        priorities.delayBlindWrites(commit, lastDemandId + 1);
+        priorities.delayBlindWrites(commit, ++lastDemandId);
         if (conflicts.hasTableChange(commit, keys)) {
             priorities.delayDrops(commit);
         }
@@ -363,43 +364,29 @@ final class CommitAdmission {
         });
     }
 
-    private void releasePriority(PendingCommit commit) {
-        if (priorities.removePriority(commit)) {
-            term.scheduleTask(Duration.ZERO, this::retryDelayedCommits);
-        }
-    }
-
-    /** Blind writes go first, so that the next statement's evaluation reads them. */
-    private void retryDelayedCommits() {
-        releaseTombstoneHolds();
-        waitingCommits.listCommits().stream()
-                .filter(commit -> commit.isDelayedByStatement)
-                .sorted(Comparator.comparing(commit -> commit.statementKeys != null))
-                .forEachOrdered(this::tryCommit);
-    }
-
-    private void releaseTombstoneHolds() {
-        if (term.findRefusal().isEmpty()) {
-            tombstoneHolds.releaseUnusedHolds();
-        }
-    }
-
     /** Call it when the open slot gets a change of the table's rows that is not a record's batch. */
     void recordTableChange(long tableId) {
         conflicts.recordTableChange(tableId, pipeline.getOpenSlot());
     }
 
     /** Returns false if it has refused {@code commit} instead. */
-    private boolean tryWait(PendingCommit commit) {
+    private boolean tryWait(PendingCommit commit, List<WaitCondition> conditions, boolean needsCapacity) {
         boolean isWaiting = waitingCommits.tryAddCommit(commit);
-        if (!isWaiting) {
+        if (isWaiting) {
+            retries.setConditions(commit, conditions, needsCapacity);
+        } else {
             refuseCommit(commit, createRepeatError("too many of the tenant's records are waiting"));
         }
         return isWaiting;
     }
 
-    private void logCommit(PendingCommit commit, CreditPolicy.Claim claim) {
+    private void stopWaiting(PendingCommit commit) {
         waitingCommits.removeCommit(commit);
+        retries.removeCommit(commit);
+    }
+
+    private void logCommit(PendingCommit commit, CreditPolicy.Claim claim) {
+        stopWaiting(commit);
         if (commit.request.getCommit().hasCatalogEdit()) {
             catalog.prepareSlot();
         }
@@ -421,10 +408,8 @@ final class CommitAdmission {
         }
         if (bulkStep.isEmpty() || bulkStep.get().hasCommittedBeginSlot()) {
             conflicts.recordCommit(commit, pipeline.getOpenSlot());
-            if (chains.extendChain(commit.readSet)) {
-                term.scheduleTask(Duration.ZERO, this::retryDelayedCommits);
-            }
-            releasePriority(commit);
+            priorities.removePriority(commit);
+            chains.extendChain(commit.readSet);
         }
         if (commit.record.hasRequest()) {
             pipeline.addRecord(commit.repeatCheck.createLoggedRecord(), commit.mayUseReserve());
@@ -470,7 +455,7 @@ final class CommitAdmission {
 
     private void refuseCommit(PendingCommit commit, CommitRefusal refusal) {
         if (SafetyRule.REFUSED_RECORD_IS_NEVER_LOGGED.isEnforced()) {
-            waitingCommits.removeCommit(commit);
+            stopWaiting(commit);
         }
         boolean isQueued = commit.isDelayedByStatement
                 && (commit.statementKeys != null
@@ -481,14 +466,14 @@ final class CommitAdmission {
 
     private void answerCommit(PendingCommit commit, LogResponse.Builder response) {
         demands.removeDemands(commit);
-        endChain(commit);
+        chains.endChain(commit.readSet);
         if (commit.request.getCommit().hasCatalogEdit()) {
             response.setCatalogVersion(catalog.getCommittedVersion());
         }
         if (response.hasRefusal()
                 ? !commit.keepsPriority && !CommitMessages.isRepeatedAfter(response.getRefusal())
                 : !response.getOutcome().hasBeginSlot()) {
-            releasePriority(commit);
+            priorities.removePriority(commit);
         }
         commit.result.complete(response.build());
     }
@@ -505,6 +490,7 @@ final class CommitAdmission {
             return;
         }
         demands.beginFetch(ownerId);
+        boolean hasRetry = false;
         for (DemandAnswer answer : fetch.getAnswersList()) {
             PendingCommit commit = waitingCommits.findCommit(answer.getDemandId());
             if (commit != null && answer.hasRefusal()) {
@@ -512,42 +498,32 @@ final class CommitAdmission {
                 refuseCommit(commit, answer.getRefusal());
             } else if (commit != null) {
                 commit.addGrants(answer.getGrantsList());
+                retries.requestRetry(commit);
+                hasRetry = true;
             }
         }
-        retryCommits(batch -> batch.shard != null && batch.shard.ownerId.equals(ownerId));
+        for (FetchPosition position : fetch.getPositionsList()) {
+            hasRetry |= position.hasVolumeLimit()
+                    && retries.signalCondition(new WaitCondition.ShardChange(position.getShard()));
+        }
+        if (hasRetry) {
+            retries.runRetries();
+        }
         demands.finishFetch(ownerId, response);
     }
 
     /** Call it directly after an OPEN entry of {@code id}. */
     void handleOpenedShard(ShardId id) {
-        retryCommits(batch -> batch.shardId.equals(id));
-    }
-
-    private void retryCommits(Predicate<PendingCommit.Batch> mayBeUnblocked) {
-        for (PendingCommit commit : waitingCommits.listCommits()) {
-            if (Iterables.any(commit.blockedBatches, mayBeUnblocked::test)) {
-                tryCommit(commit);
-            }
-        }
-    }
-
-    private void retryWhenPipelineHasRoom() {
-        if (pipeline.isFull() && !isWaitingForStore) {
-            isWaitingForStore = true;
-            pipeline.runAfterNextCommit(() -> term.scheduleTask(Duration.ZERO, () -> {
-                isWaitingForStore = false;
-                waitingCommits.listCommits().forEach(this::tryCommit);
-            }));
+        if (retries.signalCondition(new WaitCondition.ShardChange(id))) {
+            retries.runRetries();
         }
     }
 
     /** The sender of another attempt of {@code request} only sends its record again. */
     void withdrawCommits(RequestIdentity request) {
-        for (PendingCommit commit : waitingCommits.listCommits()) {
-            if (commit.record.getRequest().equals(request)) {
-                refuseCommit(commit, createRepeatError("its statement is cancelled"));
-                releasePriority(commit);
-            }
+        for (PendingCommit commit : waitingCommits.listCommits(request)) {
+            refuseCommit(commit, createRepeatError("its statement is cancelled"));
+            priorities.removePriority(commit);
         }
     }
 
@@ -573,11 +549,14 @@ final class CommitAdmission {
         credits.handleTick();
         catalog.handleTick();
         conflicts.expireSnapshots(pipeline.getOpenSlot(), term.loop.getNanoTime());
-        priorities.removeExpiredPriorities();
-        releaseTombstoneHolds();
         for (PendingCommit commit : waitingCommits.listCommits()) {
-            Optional<ShardId> shard = findShardWithoutOwner(commit);
-            if (shard.isPresent() && term.hasElapsed(commit.arrivalNanos, MAX_WAIT_WITHOUT_OWNER)) {
+            if (commit.isDelayedByStatement && commit.statementKeys != null) {
+                priorities.renewPriority(commit);
+            }
+            Optional<ShardId> shard = term.hasElapsed(commit.arrivalNanos, MAX_WAIT_WITHOUT_OWNER)
+                    ? findShardWithoutOwner(commit)
+                    : Optional.empty();
+            if (shard.isPresent()) {
                 MergepoolException error =
                         createRepeatError("no node serves shard " + BucketLayout.formatShard(shard.get()));
                 refuseCommit(
@@ -593,8 +572,14 @@ final class CommitAdmission {
                                         ? "a conflicting statement is still running"
                                         : "an owner of its shards or the store is behind"));
             } else {
-                tryCommit(commit);
+                // No signal announces a deadline, a revocation, an edit or a committed attempt of the same request.
+                retries.requestRetry(commit);
             }
         }
+        priorities.removeExpiredPriorities();
+        if (term.findRefusal().isEmpty()) {
+            tombstoneHolds.releaseUnusedHolds();
+        }
+        retries.runRetries();
     }
 }

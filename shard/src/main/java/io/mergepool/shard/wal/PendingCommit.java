@@ -75,6 +75,8 @@ final class PendingCommit {
         }
     }
 
+    static final long NOT_QUEUED = Long.MAX_VALUE;
+
     final LogRequest request;
     final CommitRecord record;
     final RepeatCheck repeatCheck;
@@ -98,6 +100,12 @@ final class PendingCommit {
     long firstUncheckedSlot;
     /** Whether another statement's priority prevented the last attempt to admit the record. */
     boolean isDelayedByStatement;
+
+    /** The record waits only for priorities with a lower order. {@link StatementPriorities} sets it. */
+    long queueOrder = NOT_QUEUED;
+
+    /** Empty once one of them is signalled. {@link CommitRetries} sets it. */
+    List<WaitCondition> waitConditions = List.of();
 
     /** Whether a partition drop has outdated the statement's plan, and the evaluation of the next plan has priority. */
     boolean keepsPriority;
@@ -136,6 +144,17 @@ final class PendingCommit {
         return catalogChange.isPresent() && request.getCommit().getCatalogEdit().hasDropPartitions()
                 ? OptionalLong.of(catalogChange.get().getTenant().getTables(0).getTableId())
                 : OptionalLong.empty();
+    }
+
+    List<WaitCondition> listShardConditions() {
+        return blockedBatches.stream()
+                .<WaitCondition>map(batch -> new WaitCondition.ShardChange(batch.shardId))
+                .toList();
+    }
+
+    /** Returns whether the priority that delayed the last attempt to admit the record is unchanged. */
+    boolean isWaitingForPriority() {
+        return !waitConditions.isEmpty() && waitConditions.getFirst() instanceof WaitCondition.PriorityChange;
     }
 
     /** Returns whether the record is logged even while the store is full. */

@@ -1,13 +1,13 @@
 package io.mergepool.shard.wal;
 
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.SetMultimap;
 import io.mergepool.memory.MemoryReservation;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Queue;
 
 /**
  * Divides a limit on the bytes of records among tenants. The tenant that holds least goes first, and tenants that hold equally take
@@ -30,8 +30,8 @@ final class RecordBudget {
     private final long limitBytes;
     private final MemoryReservation memory;
     private final Map<String, Long> heldBytesByTenant = new HashMap<>();
-    /** In the order of the tenants' turns. No queue is empty. */
-    private final Map<String, Queue<Request>> queuesByTenant = new LinkedHashMap<>();
+    /** In the order of the tenants' turns. Each queue is sorted by {@code startNanos}, and none is empty. */
+    private final Map<String, SetMultimap<Long, Request>> queuesByTenant = new LinkedHashMap<>();
 
     private long heldBytes;
 
@@ -43,15 +43,16 @@ final class RecordBudget {
     void addRequest(Request request) {
         queuesByTenant
                 .computeIfAbsent(
-                        request.tenantName(), _ -> new PriorityQueue<>(Comparator.comparingLong(Request::startNanos)))
-                .add(request);
+                        request.tenantName(),
+                        _ -> MultimapBuilder.treeKeys().linkedHashSetValues(1).build())
+                .put(request.startNanos(), request);
         grantRequests();
     }
 
     /** Does nothing if {@code request} is granted. */
     void removeRequest(Request request) {
-        Queue<Request> queue = queuesByTenant.get(request.tenantName());
-        if (queue != null && queue.remove(request) && queue.isEmpty()) {
+        SetMultimap<Long, Request> queue = queuesByTenant.get(request.tenantName());
+        if (queue != null && queue.remove(request.startNanos(), request) && queue.isEmpty()) {
             queuesByTenant.remove(request.tenantName());
         }
     }
@@ -84,14 +85,14 @@ final class RecordBudget {
 
     private void grantRequests() {
         while (!queuesByTenant.isEmpty()) {
-            Map.Entry<String, Queue<Request>> next = Collections.min(
+            Map.Entry<String, SetMultimap<Long, Request>> next = Collections.min(
                     queuesByTenant.entrySet(), Comparator.comparingLong(entry -> getHeldBytes(entry.getKey())));
-            Queue<Request> queue = next.getValue();
-            Request request = queue.element();
+            SetMultimap<Long, Request> queue = next.getValue();
+            Request request = queue.values().iterator().next();
             if (!tryReserveMemory(request)) {
                 return;
             }
-            queue.remove();
+            queue.remove(request.startNanos(), request);
             queuesByTenant.remove(request.tenantName());
             if (!queue.isEmpty()) {
                 queuesByTenant.put(request.tenantName(), queue);

@@ -3,6 +3,8 @@ package io.mergepool.shard.wal;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.ReadSet;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.Consumer;
 
 /** The progress of a term's latest chains of records; see "Conflicts" in docs/internals/commit-log.md. Leader loop only. */
 final class RecordChains {
@@ -10,7 +12,6 @@ final class RecordChains {
         long position;
         int loggedCount;
         boolean hasEnded;
-        boolean hasWaitingRecord;
     }
 
     private static final int MAX_CHAIN_COUNT = 8192;
@@ -18,7 +19,12 @@ final class RecordChains {
     private static final long CHAIN_BYTES = 112;
 
     private final LinkedHashMap<Long, Chain> chainsById = new LinkedHashMap<>();
+    private final Consumer<WaitCondition> changeListener;
     private long maxEvictedPosition = -1;
+
+    RecordChains(Consumer<WaitCondition> changeListener) {
+        this.changeListener = changeListener;
+    }
 
     private Chain getChain(ReadSet readSet) {
         if (chainsById.size() > MAX_CHAIN_COUNT) {
@@ -40,38 +46,36 @@ final class RecordChains {
                 && SafetyRule.ENDED_CHAIN_TAKES_NO_RECORD.isEnforced();
     }
 
-    /** Returns true, and remembers that the record waits, if its predecessor is not logged. */
-    boolean waitForPredecessor(ReadSet readSet) {
-        if (readSet.getChainIndex() == 0 || SafetyRule.CHAINED_RECORD_FOLLOWS_ITS_PREDECESSOR.isRemoved()) {
-            return false;
+    /** Returns what the record waits for, which is nothing unless it has a predecessor that is not logged. */
+    List<WaitCondition> listWaitConditions(ReadSet readSet) {
+        if (readSet.getChainIndex() == 0
+                || SafetyRule.CHAINED_RECORD_FOLLOWS_ITS_PREDECESSOR.isRemoved()
+                || getChain(readSet).loggedCount >= readSet.getChainIndex()) {
+            return List.of();
         }
-        Chain chain = getChain(readSet);
-        boolean isWaiting = chain.loggedCount < readSet.getChainIndex();
-        chain.hasWaitingRecord |= isWaiting;
-        return isWaiting;
+        return List.of(
+                new WaitCondition.ChainProgress(readSet.getChainId(), readSet.getChainIndex()),
+                new WaitCondition.ChainEnd(readSet.getChainId()));
     }
 
-    /** Call it when the record is logged. Returns whether a record of its chain may be waiting. */
-    boolean extendChain(ReadSet readSet) {
-        if (readSet.getChainId() == 0) {
-            return false;
+    /** Call it when the record is logged. */
+    void extendChain(ReadSet readSet) {
+        if (readSet.getChainId() != 0) {
+            getChain(readSet).loggedCount = readSet.getChainIndex() + 1;
+            changeListener.accept(new WaitCondition.ChainProgress(readSet.getChainId(), readSet.getChainIndex() + 1));
         }
-        Chain chain = getChain(readSet);
-        chain.loggedCount = readSet.getChainIndex() + 1;
-        return chain.hasWaitingRecord;
     }
 
-    /** Does nothing if the record was logged. Returns whether a record of its chain may be waiting for that in vain. */
-    boolean endChain(ReadSet readSet) {
+    /** Does nothing if the record was logged. */
+    void endChain(ReadSet readSet) {
         if (readSet.getChainId() == 0) {
-            return false;
+            return;
         }
         Chain chain = getChain(readSet);
-        if (chain.hasEnded || chain.loggedCount > readSet.getChainIndex()) {
-            return false;
+        if (!chain.hasEnded && chain.loggedCount <= readSet.getChainIndex()) {
+            chain.hasEnded = true;
+            changeListener.accept(new WaitCondition.ChainEnd(readSet.getChainId()));
         }
-        chain.hasEnded = true;
-        return chain.hasWaitingRecord;
     }
 
     long getSizeBytes() {

@@ -1,12 +1,15 @@
 package io.mergepool.shard.wal;
 
-import com.google.common.primitives.Longs;
+import com.google.common.collect.Multimaps;
 import io.mergepool.protocol.ShardBatch;
 import io.mergepool.protocol.TableRead;
 import io.mergepool.protocol.TableWrite;
 import java.nio.ByteOrder;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,13 +26,30 @@ record TableKeys(long tableId, @Nullable BitSet shardIndexes, long @Nullable [] 
         return new TableKeys(tableId, null, null);
     }
 
-    static TableKeys selectReadKeys(TableRead read) {
+    /** Returns at most two elements for each table: one for its reads by key, and one for those of whole shards. */
+    static Stream<TableKeys> mergeReadKeys(List<TableRead> reads) {
+        record ReadKind(long tableId, boolean isByKey) {}
+        return Multimaps.index(reads, read -> new ReadKind(read.getTableId(), read.getKeyHashesCount() > 0))
+                .asMap()
+                .entrySet()
+                .stream()
+                .map(group -> selectReadKeys(group.getKey().tableId(), group.getValue()));
+    }
+
+    private static TableKeys selectReadKeys(long tableId, Collection<TableRead> reads) {
         BitSet shardIndexes = new BitSet();
-        read.getShardIndexesList().forEach(shardIndexes::set);
-        return new TableKeys(
-                read.getTableId(),
-                shardIndexes.isEmpty() ? null : shardIndexes,
-                read.getKeyHashesCount() == 0 ? null : Longs.toArray(read.getKeyHashesList()));
+        boolean hasAllShards = false;
+        long[] keyHashes =
+                new long[reads.stream().mapToInt(TableRead::getKeyHashesCount).sum()];
+        int offset = 0;
+        for (TableRead read : reads) {
+            read.getShardIndexesList().forEach(shardIndexes::set);
+            hasAllShards |= read.getShardIndexesCount() == 0;
+            for (int index = 0; index < read.getKeyHashesCount(); index++) {
+                keyHashes[offset++] = read.getKeyHashes(index);
+            }
+        }
+        return new TableKeys(tableId, hasAllShards ? null : shardIndexes, offset == 0 ? null : keyHashes);
     }
 
     static TableKeys selectWrittenKeys(TableWrite write) {

@@ -40,20 +40,31 @@ final class TombstoneHolds {
                 .forEach(shard -> holdersByShard.put(shard, NO_HOLDER));
     }
 
-    /** Adds a hold for each shard of the tables that {@code commit} writes. Call {@link SlotPipeline#runAfterCommit} afterwards. */
+    /**
+     * Adds a hold for each shard of the tables that {@code commit} writes, or continues an unused one. Call
+     * {@link SlotPipeline#runAfterCommit} afterwards.
+     */
     void addHolds(PendingCommit commit) {
         Set<Long> tableIds =
                 commit.batches.stream().map(batch -> batch.shardId.getTableId()).collect(Collectors.toSet());
+        Holder holder = new Holder(commit.record.getTenantName(), commit.readSet.getStatementId());
         for (StreamShard shard : shards.values()) {
-            if (tableIds.contains(shard.id.getTableId())
-                    && shard.attachment != 0
-                    && shard.tombstoneHoldSlot.isEmpty()
+            if (!tableIds.contains(shard.id.getTableId())) {
+                continue;
+            }
+            if (shard.tombstoneHoldSlot.isPresent()) {
+                holdersByShard.computeIfPresent(shard, (_, previous) -> hasPriority(previous) ? previous : holder);
+            } else if (shard.attachment != 0
                     && !shard.isPositionUnknown
                     && !shard.isOwnerBeyond(pipeline.getOpenSlot())) {
                 addEntry(shard, LogEntry.Kind.RETAIN_TOMBSTONES);
-                holdersByShard.put(shard, new Holder(commit.record.getTenantName(), commit.readSet.getStatementId()));
+                holdersByShard.put(shard, holder);
             }
         }
+    }
+
+    private boolean hasPriority(Holder holder) {
+        return priorities.hasPriority(holder.tenantName(), holder.statementId());
     }
 
     /** Returns whether every shard that {@code commit} writes has kept its tombstones since the record's snapshot. */
@@ -71,10 +82,9 @@ final class TombstoneHolds {
     void releaseUnusedHolds() {
         for (Map.Entry<StreamShard, Holder> entry : List.copyOf(holdersByShard.entrySet())) {
             StreamShard shard = entry.getKey();
-            Holder holder = entry.getValue();
             if (!shard.equals(shards.get(shard.id))) {
                 holdersByShard.remove(shard);
-            } else if (!priorities.hasPriority(holder.tenantName(), holder.statementId())
+            } else if (!hasPriority(entry.getValue())
                     && (!bulkCommits.hasBegin(shard.id)
                             || SafetyRule.TOMBSTONE_HOLD_OUTLASTS_BEGIN_RECORD.isRemoved())) {
                 holdersByShard.remove(shard);

@@ -1,5 +1,8 @@
 package io.mergepool.shard.wal;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import io.mergepool.protocol.RequestIdentity;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,6 +17,7 @@ final class WaitingCommits {
     private static final long BATCH_OVERHEAD_BYTES = 256;
 
     private final Map<Long, PendingCommit> commitsByDemandId = new LinkedHashMap<>();
+    private final SetMultimap<RequestIdentity, PendingCommit> commitsByRequest = LinkedHashMultimap.create();
     private final Map<String, Long> bytesByTenant = new HashMap<>();
     private final long maxBytes;
     private final long maxRecordBytes;
@@ -36,6 +40,7 @@ final class WaitingCommits {
             return false;
         }
         commitsByDemandId.put(commit.demandId, commit);
+        commitsByRequest.put(commit.record.getRequest(), commit);
         addBytes(commit, sizeBytes);
         return true;
     }
@@ -44,6 +49,7 @@ final class WaitingCommits {
         // Its answer may wait for the store. Owners would meanwhile answer its demands again and again.
         commit.blockedBatches.clear();
         if (!commitsByDemandId.isEmpty() && commitsByDemandId.remove(commit.demandId) != null) {
+            commitsByRequest.remove(commit.record.getRequest(), commit);
             addBytes(commit, -computeSizeBytes(commit));
         }
     }
@@ -70,6 +76,11 @@ final class WaitingCommits {
     /** Returns a copy. */
     List<PendingCommit> listCommits() {
         return commitsByDemandId.isEmpty() ? List.of() : List.copyOf(commitsByDemandId.values());
+    }
+
+    /** Returns a copy. */
+    List<PendingCommit> listCommits(RequestIdentity request) {
+        return List.copyOf(commitsByRequest.get(request));
     }
 
     long getTotalBytes() {

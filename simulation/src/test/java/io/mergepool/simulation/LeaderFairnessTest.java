@@ -1,0 +1,185 @@
+package io.mergepool.simulation;
+
+import static io.mergepool.simulation.ScriptedCluster.SHARD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.protocol.CommitRequest;
+import io.mergepool.protocol.ReadSet;
+import io.mergepool.protocol.ShardId;
+import io.mergepool.protocol.TableRead;
+import io.mergepool.shard.write.BacklogBound;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The leader's work for waiting records, and the order in which they go on. */
+class LeaderFairnessTest {
+    private static final ShardId QUIET_SHARD =
+            ShardId.newBuilder().setTableId(2).build();
+    private static final Duration LONG_PRIORITY = Duration.ofMinutes(1);
+
+    private ScriptedCluster script = new ScriptedCluster();
+
+    /** Returns a statement that reads the rows {@code readIds} by key, and writes the rows {@code writtenIds}. */
+    private SimulatedStatement createStatement(long[] readIds, long... writtenIds) {
+        List<TableRead> reads = LongStream.of(readIds)
+                .mapToObj(id -> SimulatedStatement.createRead(SHARD).toBuilder()
+                        .addKeyHashes(script.cluster.table.computeKeyHash(id))
+                        .build())
+                .toList();
+        script.createTable();
+        return new SimulatedStatement(
+                script.cluster,
+                script.owner,
+                List.of(SHARD),
+                false,
+                script.owner.writer.createRequestId(),
+                (_, _, _) -> {
+                    SimulatedStatement.Evaluation evaluation = SimulatedStatement.createEvaluation(
+                            List.of(SHARD), Map.of(SHARD, script.createUpserts(1, writtenIds)));
+                    return new SimulatedStatement.Evaluation(evaluation.changes(), evaluation.outcome(), reads);
+                });
+    }
+
+    private SimulatedStatement createUpdate(long id) {
+        return createStatement(new long[] {id}, id);
+    }
+
+    private CommitRequest evaluateStatement(SimulatedStatement statement) {
+        return script.simulator.waitForResult(statement.evaluateStatement(Duration.ofMillis(100)));
+    }
+
+    private CompletableFuture<?> sendRecord(CommitRequest request) {
+        return script.owner.host.commitRecord(0, request, _ -> {});
+    }
+
+    /** Gives {@code statement} a priority for {@link #LONG_PRIORITY}, through a conflict on the row {@code id}. */
+    private void acquirePriority(SimulatedStatement statement, long id) {
+        CommitRequest.Builder request = evaluateStatement(statement).toBuilder();
+        request.getReadSetBuilder().setPriorityMillis(LONG_PRIORITY.toMillis()).setDelaysBlindWrites(false);
+        script.upsertRows(0, id);
+        CompletableFuture<?> call = statement.commitRequest(request.build());
+        script.waitUntil(call::isDone);
+        assertThat(call.exceptionNow()).matches(SimulatedStatement::isConflict);
+    }
+
+    private void waitForAll(List<? extends CompletableFuture<?>> calls) {
+        calls.forEach(script.simulator::waitForResult);
+    }
+
+    private long getRetryCount() {
+        return (long)
+                script.owner.metrics.counter("mergepool.wal.commit.retries").count();
+    }
+
+    @Test
+    void endOfPriorityRetriesNoRecordThatWaitsForAnother() {
+        int statementCount = 100;
+        List<SimulatedStatement> others = LongStream.rangeClosed(1, statementCount)
+                .mapToObj(this::createUpdate)
+                .toList();
+        for (int index = 0; index < statementCount; index++) {
+            acquirePriority(others.get(index), index + 1);
+        }
+        acquirePriority(createUpdate(0), 0);
+        List<? extends CompletableFuture<?>> waitingCalls = Stream.generate(
+                        () -> createUpdate(0).executeStatement(Duration.ZERO))
+                .limit(statementCount)
+                .toList();
+        script.simulator.advanceTime(Duration.ofSeconds(1));
+        long startRetryCount = getRetryCount();
+        long startNanos = script.simulator.loop.getNanoTime();
+
+        waitForAll(others.stream()
+                .map(statement -> statement.executeStatement(Duration.ZERO))
+                .toList());
+
+        long tickCount = Duration.ofNanos(script.simulator.loop.getNanoTime() - startNanos)
+                        .dividedBy(Duration.ofMillis(100))
+                + 1;
+        assertThat(waitingCalls).noneMatch(CompletableFuture::isDone);
+        assertThat(tickCount).isLessThan(statementCount / 10);
+        assertThat(getRetryCount() - startRetryCount).isLessThanOrEqualTo((tickCount + 1) * statementCount);
+    }
+
+    @Test
+    void manyReadsOfTransactionEvictNoAccess() {
+        script = new ScriptedCluster(new BacklogBound(1_000_000, 2 << 20, 10_000));
+        CommitRequest concurrentUpdate = evaluateStatement(createUpdate(1000));
+
+        script.simulator.waitForResult(
+                createStatement(LongStream.range(0, 500).toArray(), 0).executeStatement(Duration.ZERO));
+
+        script.simulator.waitForResult(sendRecord(concurrentUpdate));
+    }
+
+    private void repeatUpdate(long id) {
+        var _ = createUpdate(id).executeStatement(Duration.ofMillis(20)).thenRun(() -> repeatUpdate(id));
+    }
+
+    /** Returns the record of a transaction, which has no priority. */
+    private CommitRequest evaluateTransaction(SimulatedStatement statement) {
+        CommitRequest request = evaluateStatement(statement);
+        return request.toBuilder()
+                .setReadSet(ReadSet.newBuilder()
+                        .setPosition(request.getReadSet().getPosition())
+                        .addAllTables(request.getReadSet().getTablesList()))
+                .build();
+    }
+
+    @Test
+    void transactionWaitsForNoLaterStatement() {
+        for (int index = 0; index < 5; index++) {
+            repeatUpdate(0);
+        }
+        script.simulator.advanceTime(Duration.ofSeconds(1));
+
+        CompletableFuture<?> commit = sendRecord(evaluateTransaction(createUpdate(0)));
+
+        assertThat(script.simulator.runUntil(commit::isDone, Duration.ofSeconds(5)))
+                .isTrue();
+        assertThat(commit.exceptionNow()).matches(SimulatedStatement::isConflict);
+    }
+
+    /** No owner may decode the rows. */
+    private CompletableFuture<?> commitOpaqueRows(SimulatedNode sender, ShardId shard, int sizeBytes) {
+        CommitRequest.Builder request =
+                sender
+                        .writer
+                        .createRequest(Map.of(shard, BatchCodec.encode(script.createUpserts(1, 1))), null)
+                        .toBuilder();
+        request.getWritesBuilder(0).getBatchesBuilder(0).setRows(ByteString.copyFrom(new byte[sizeBytes]));
+        return sender.host.commitRecord(0, request.build(), _ -> {});
+    }
+
+    @Test
+    void smallRecordPassesOtherTenantsRecordsThatWaitForTheStore() {
+        SimulatedNode leader = script.owner;
+        script.createShard(QUIET_SHARD, "quiet");
+        script.simulator.waitForResult(leader.host.releaseShard(SHARD));
+        script.simulator.waitForResult(leader.host.releaseShard(QUIET_SHARD));
+        script.acquireOnNewNode("second");
+        script.simulator.waitForResult(script.owner.acquireShard(QUIET_SHARD));
+        script.simulator.advanceTime(Duration.ofSeconds(1));
+        script.owner.process.kill();
+        script.cluster.bucket.setResponseDelay(
+                leader.process.getName(), Duration.ofMillis(200), key -> key.contains("/slots/"));
+        var _ = commitOpaqueRows(leader, SHARD, 64 << 20);
+        script.simulator.advanceTime(Duration.ofMillis(20));
+        List<? extends CompletableFuture<?>> busyWrites = Stream.generate(
+                        () -> commitOpaqueRows(leader, SHARD, 32 << 20))
+                .limit(2)
+                .toList();
+        script.simulator.advanceTime(Duration.ofMillis(20));
+
+        script.simulator.waitForResult(commitOpaqueRows(leader, QUIET_SHARD, 100));
+
+        assertThat(busyWrites.getLast()).isNotDone();
+    }
+}
