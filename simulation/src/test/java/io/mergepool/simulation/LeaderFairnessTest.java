@@ -174,7 +174,7 @@ class LeaderFairnessTest {
         script.simulator.advanceTime(Duration.ofMillis(20));
         List<? extends CompletableFuture<?>> busyWrites = Stream.generate(
                         () -> commitOpaqueRows(leader, SHARD, 32 << 20))
-                .limit(2)
+                .limit(3)
                 .toList();
         script.simulator.advanceTime(Duration.ofMillis(20));
 
