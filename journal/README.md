@@ -72,6 +72,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [Lookups and short scans on the network threads](short-queries.md)
 - [A DECIMAL column without a declared scale](decimal-without-scale.md)
 - [Exact numbers in every spelling](exact-numbers.md)
+- [Date parameters in the client's time zone](client-dates.md)
 - [Flight SQL on gRPC stubs, with stateless handles](sql-protocol.md)
 - [The PostgreSQL protocol](postgres-protocol.md)
 - [A JDBC driver that is exact or throws](jdbc-driver.md)

@@ -1,4 +1,4 @@
-# pgjdbc's setDate misses a date among instants (open)
+# pgjdbc's setDate missed a date among instants
 
 **Found by:** reading the [fix of its offset](date-parameter-loses-offset.md).
 
@@ -6,6 +6,6 @@
 
 **Cause:** The session has no zone, so a date that becomes a `TIMESTAMP` is midnight in UTC. The parameter is the local midnight beside any value that can be an instant.
 
-**Attempts:** On paper only. `DateParameters.alignAlternatives` moves the dates of a choice to the parameter's zone, but a moved expression no longer equals its grouping key, each element of an `IN` list can need another zone, and a subquery's column does not record which rows were dates. A whole fix converts every date of the statement in the client's zone, of which the parameter has only one offset.
+**Fix:** A statement in which the parameter meets such a value is [bound again](../client-dates.md), and its mixes then convert their dates in the client's zone. Parameters with two different fixed offsets are refused there.
 
-**Test:** `@ExpectedFailure`: four tests of `PostgresMixedTimesTest`.
+**Test:** `PostgresMixedTimesTest`, `PostgresClientDateTest`.

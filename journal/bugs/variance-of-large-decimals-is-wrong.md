@@ -8,6 +8,6 @@
 
 **Fix:** The origin of a group has 128 bits and holds the first unscaled value. Only exact differences from it are converted, and the scale is applied to the result.
 
-**Cost:** 8 more bytes for each group; not timed. An argument that is itself a checked product, in a statement with an exponent literal, is still converted first, because its `DECIMAL` type would refuse a small value.
+**Cost:** 8 more bytes for each group; not timed. A [checked product](variance-of-product-loses-digits.md) needed another fix.
 
 **Test:** `ExactValuesTest`.

@@ -38,6 +38,13 @@ class ExactValuesTest {
             SELECT (amount * amount * 1e0)::DOUBLE, ceil(amount * 1.5e-7), round(amount * 1.5e-7, 2) FROM t WHERE id = 2 => 1.5129E-32|1|0.00
             SELECT (whole * 1.1e0 * 3)::DOUBLE FROM t WHERE id IN (1, 4) ORDER BY id => 3.3;2.97E38
             SELECT round(1700000000000 * id + amount * 0.000000001) FROM t WHERE id = 1 => 1700000000000
+            SELECT 1700000000000 * id + amount * 1e-9, amount * 1e-9 - 1700000000000 * id FROM t WHERE id = 1 => 1700000000000.00000000012345678901|-1699999999999.99999999987654321099
+            SELECT whole * 1e12 - (amount * 1e-9 + amount * 1e-10), id + amount * 1e-9 FROM t WHERE id = 1 => 999999999999.99999999986419753209|1.00000000012345678901234568
+            SELECT amount / 1e6 + amount * 1e-9 > 5e12, amount * 1e-20 + amount * 1e-20 > 0 FROM t WHERE id IN (1, 3) ORDER BY id => false|true;true|true
+            SELECT var_samp(CAST(9007199254740992 + id AS DECIMAL(38, 18)) * 1e0), stddev((1e30 + id) * (1e3 + 0 * amount)) FROM t WHERE id < 4 => 1.0|1000.0
+            SELECT var_samp(CAST(9007199254740992 + id AS DECIMAL(38, 18)) * 2e0) OVER (ORDER BY id ROWS 1 PRECEDING) FROM t ORDER BY id => null;2.0;2.0;2.0
+            SELECT stddev_pop(DISTINCT amount * amount * 2e0) FILTER (WHERE id < 3) > 0.015, stddev_pop(amount * amount * id * 2e0) FILTER (WHERE id = 2) FROM t => true|0.0
+            SELECT stddev_pop(CAST(id * 1e-18 AS DECIMAL(38, 18)) * CAST(2e-18 * (id / id) AS DECIMAL(38, 18))) FROM t WHERE id < 3 => 1.0E-36
             SELECT amount * amount FROM t WHERE id = 2 => 0E-20
             SELECT a, b + 1 FROM (VALUES (1e-50, 0.5), (0.25, 'NaN'::DOUBLE), (5e-324, 1)) v (a, b) ORDER BY a => 4.9E-324|2.0;1.0E-50|1.5;0.25|NaN
             SELECT x * CASE id WHEN 1 THEN 1e-50 ELSE 1 END, x * 2, x + id, x * whole FROM t WHERE id = 1 => 2.0E-51|0.4|1.2|0.2
@@ -85,6 +92,7 @@ class ExactValuesTest {
     @CsvSource(delimiterString = "=>", textBlock = """
             SELECT 1e0 / 0 => by zero
             SELECT amount * v.x FROM t, (VALUES (1.5e-7)) v (x) WHERE id = 2 => fewer than 9 significant digits
+            SELECT whole * 0 + amount * 1e-9 FROM t WHERE id = 2 => fewer than 9 significant digits
             SELECT whole % 1e-300 FROM t => limit of 38 digits
             UPDATE t SET amount = amount * 1e-300 => limit of 38 digits
             SELECT greatest(amount, 1e-300) FROM t => limit of 38 digits

@@ -1,8 +1,8 @@
 package io.mergepool.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.mergepool.testsupport.ExpectedFailure;
 import io.mergepool.testsupport.SlowTest;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -28,8 +28,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** pgjdbc's setDate beside a value that is a date in some rows and an instant in others. Each query must count the one row of that date. */
 @SlowTest
 final class PostgresMixedTimesTest {
-    private static final String KNOWN_ISSUE =
-            "A date among instants counts as midnight in UTC, and the parameter as local midnight";
     private static final String SUBQUERY_SQL =
             "SELECT count(*) FROM (SELECT d AS u FROM dues UNION ALL SELECT t FROM dues) z WHERE u = ?";
     private static final String SELECT_LIST_SQL = "SELECT CASE WHEN coalesce(d, t) = ? THEN 1 ELSE 0 END FROM dues";
@@ -100,39 +98,44 @@ final class PostgresMixedTimesTest {
     }
 
     @Test
-    @ExpectedFailure("A choice keeps its date's offset through an added interval")
     void matchesDateInChoiceWithInterval() throws SQLException {
         String sql = "SELECT count(*) FROM dues WHERE d + 1 = coalesce(?, date_trunc('month', d)) + INTERVAL '1 day'";
         assertThat(countMatches(sql, WESTERN_ZONE)).isOne();
     }
 
     @Test
-    @ExpectedFailure("A choice keeps its date's offset through a subquery's column")
     void matchesDateInChoiceOfSubquery() throws SQLException {
         String sql = "SELECT count(*) FROM dues WHERE d = (SELECT greatest(?, max(d) - INTERVAL '1 year') FROM dues)";
         assertThat(countMatches(sql, WESTERN_ZONE)).isOne();
     }
 
     @Test
-    @ExpectedFailure(KNOWN_ISSUE)
     void matchesDateInSubqueryColumn() throws SQLException {
         assertThat(countMatches(SUBQUERY_SQL, WESTERN_ZONE)).isOne();
     }
 
     @Test
-    @ExpectedFailure(KNOWN_ISSUE)
     void matchesDateInSelectList() throws SQLException {
         assertThat(countMatches(SELECT_LIST_SQL, WESTERN_ZONE)).isOne();
     }
 
     @Test
-    @ExpectedFailure(KNOWN_ISSUE)
     void matchesDateInHaving() throws SQLException {
         assertThat(countMatches(HAVING_SQL, WESTERN_ZONE)).isOne();
     }
 
     @Test
-    @ExpectedFailure(KNOWN_ISSUE)
+    void refusesMixedValueBetweenDatesOfDifferentOffsets() throws SQLException {
+        try (PreparedStatement query =
+                client.prepareStatement("SELECT k FROM dues WHERE coalesce(d, t) BETWEEN ? AND ?")) {
+            Calendar calendar = Calendar.getInstance(TimeZone.getTimeZone("Australia/Lord_Howe"), Locale.ROOT);
+            query.setDate(1, Date.valueOf("2024-02-01"), calendar);
+            query.setDate(2, Date.valueOf("2024-07-01"), calendar);
+            assertThatThrownBy(query::executeQuery).hasMessageContaining("different zone offsets");
+        }
+    }
+
+    @Test
     void matchesDateInList() throws SQLException {
         assertThat(countMatches(IN_LIST_SQL, WESTERN_ZONE)).isOne();
     }

@@ -4,6 +4,7 @@ import static io.mergepool.query.value.SqlErrors.createUnsupported;
 import static java.util.Objects.requireNonNull;
 
 import io.mergepool.common.MergepoolException;
+import io.mergepool.format.ColumnType;
 import io.mergepool.frontend.statement.SqlServices;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.postgres.copy.CopyLoader;
@@ -19,9 +20,9 @@ import io.mergepool.query.Session;
 import io.mergepool.query.TenantAccess;
 import io.mergepool.query.value.SqlErrors;
 import io.mergepool.query.value.SqlValues;
-import io.mergepool.sql.bind.DateWithOffset;
+import io.mergepool.sql.bind.ClientDate;
 import io.mergepool.sql.bind.PostgresType;
-import java.time.Instant;
+import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -343,9 +344,14 @@ public final class PostgresSession implements AutoCloseable {
             PostgresType type = resolveParameterType(statement, index);
             if (type == PostgresType.DATE || type == PostgresType.TIMESTAMPTZ) {
                 Object value = TextValues.parseValue(type, text.replace(" ", " 00:00:00"));
-                return value instanceof Instant midnight && statement.parameterTypes.get(index) == PostgresType.UNKNOWN
-                        ? DateWithOffset.fromMidnight(midnight, ZoneOffset.of(date.group(2)))
-                        : value;
+                if (statement.parameterTypes.get(index) != PostgresType.UNKNOWN) {
+                    return value;
+                }
+                LocalDate day = (LocalDate) TextValues.parseValue(PostgresType.DATE, date.group(1));
+                return new ClientDate(
+                        day,
+                        settings.getClientZone(day, ZoneOffset.of(date.group(2))),
+                        type == PostgresType.DATE ? ColumnType.DATE : ColumnType.TIMESTAMP);
             }
         }
         return TextValues.parseValue(statement.parameterTypes.get(index), text);

@@ -12,6 +12,11 @@ import io.mergepool.query.SqlLimits;
 import io.mergepool.query.value.Casts;
 import io.mergepool.query.value.SqlErrors;
 import io.mergepool.sql.bind.PostgresType;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -71,18 +76,42 @@ final class SessionSettings {
     private final State initialState;
     private State state = new State(Map.of(), Map.of());
     private @Nullable State reportedState;
+    private @Nullable ZoneId startupZone;
 
     SessionSettings(Map<String, String> startupParameters) {
         startupParameters.forEach((name, value) -> {
             switch (Ascii.toLowerCase(name)) {
                 // pgjdbc always sends the zone of its JVM, and then follows the reported one.
-                case "user", "database", "timezone" -> {}
+                case "timezone" -> startupZone = findZone(value);
+                case "user", "database" -> {}
                 case "options" -> applyOptions(value);
                 default -> setValue(name, value, false);
             }
         });
         clearLocalValues();
         initialState = state;
+    }
+
+    private static @Nullable ZoneId findZone(String name) {
+        try {
+            return ZoneId.of(name);
+        } catch (DateTimeException _) {
+            return null;
+        }
+    }
+
+    /** Returns the zone of the startup message if it has {@code offset} on {@code day}. A Calendar can give a date another zone. */
+    ZoneId getClientZone(LocalDate day, ZoneOffset offset) {
+        ZoneId zone = startupZone;
+        return zone != null
+                        && (day.atStartOfDay(zone).getOffset().equals(offset)
+                                || day.atTime(LocalTime.MAX)
+                                        .atZone(zone)
+                                        .withLaterOffsetAtOverlap()
+                                        .getOffset()
+                                        .equals(offset))
+                ? zone
+                : offset;
     }
 
     private void applyOptions(String options) {

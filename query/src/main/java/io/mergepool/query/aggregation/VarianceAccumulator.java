@@ -7,17 +7,21 @@ import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.query.plan.AggregateCall;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.util.function.LongConsumer;
 
 /**
  * Variance or standard deviation of a DOUBLE, BIGINT or DECIMAL. The state is the count, the mean relative to an origin, the sum of
  * squared deviations from the mean, and the origin's low and high word. The origin is 0 for a DOUBLE, and otherwise the first unscaled
- * value, so that large neighbors stay distinct.
+ * value, so that large neighbors stay distinct. For a number of any size that is given as text, its words are two doubles whose sum
+ * approximates the first value.
  */
 final class VarianceAccumulator extends LongStateAccumulator {
     private static final int STATE_WIDTH = 5;
 
     private final boolean isExact;
+    private final boolean isText;
     private final double scaleFactor;
     private final int correction;
     private final boolean isDeviation;
@@ -25,6 +29,7 @@ final class VarianceAccumulator extends LongStateAccumulator {
     VarianceAccumulator(AggregateCall.Kind kind, ColumnType argumentType, LongConsumer reserveBytes) {
         super(STATE_WIDTH, reserveBytes);
         isExact = !argumentType.equals(ColumnType.DOUBLE);
+        isText = argumentType.equals(ColumnType.VARCHAR);
         scaleFactor = Math.pow(10, argumentType.scale());
         correction = kind == AggregateCall.Kind.VAR_SAMP || kind == AggregateCall.Kind.STDDEV_SAMP ? 1 : 0;
         isDeviation = kind == AggregateCall.Kind.STDDEV_POP || kind == AggregateCall.Kind.STDDEV_SAMP;
@@ -34,7 +39,14 @@ final class VarianceAccumulator extends LongStateAccumulator {
     void addRows(ColumnVector column, int[] groups, int count) {
         for (int index = 0; index < count; index++) {
             int offset = STATE_WIDTH * groups[index];
-            if (column instanceof BytesVector decimals) {
+            if (isText) {
+                BytesVector texts = (BytesVector) column;
+                int start = texts.getStart(index);
+                addNumber(
+                        offset,
+                        new BigDecimal(new String(
+                                texts.data(), start, texts.getEnd(index) - start, StandardCharsets.US_ASCII)));
+            } else if (column instanceof BytesVector decimals) {
                 int start = decimals.getStart(index);
                 addMoments(
                         offset,
@@ -49,6 +61,17 @@ final class VarianceAccumulator extends LongStateAccumulator {
                 addMoments(offset, 1, isExact ? 0 : fromBits(value), 0, origin, origin >> 63);
             }
         }
+    }
+
+    private void addNumber(int offset, BigDecimal number) {
+        double leadingPart = number.doubleValue();
+        if (!Double.isFinite(leadingPart)) {
+            addMoments(offset, 1, leadingPart, 0, 0, 0);
+            return;
+        }
+        BigDecimal remainder = number.subtract(new BigDecimal(leadingPart));
+        double trailingPart = remainder.doubleValue();
+        addMoments(offset, 1, 0, 0, toBits(trailingPart), toBits(leadingPart));
     }
 
     @Override
@@ -87,6 +110,10 @@ final class VarianceAccumulator extends LongStateAccumulator {
 
     /** Returns a 128-bit value minus the origin of the state at {@code offset}. The difference may need 129 bits. */
     private double subtractOrigin(long lowWord, long highWord, int offset) {
+        if (isText) {
+            return (fromBits(highWord) - fromBits(states[offset + 4]))
+                    + (fromBits(lowWord) - fromBits(states[offset + 3]));
+        }
         long signedLowWord = lowWord - states[offset + 3];
         long carry = (signedLowWord >>> 63) - (Long.compareUnsigned(lowWord, states[offset + 3]) < 0 ? 1 : 0);
         return subtractWords(highWord + carry, states[offset + 4]) * 0x1p64 + (double) signedLowWord;

@@ -30,6 +30,7 @@ final class ExactArithmeticKernel extends CallKernel {
     ExactArithmeticKernel(Expression.Call call, VectorCompiler compiler) {
         super(call, compiler);
         function = switch (call.function()) {
+            case CHECKED_ADD -> ScalarFunction.ADD;
             case CHECKED_DIVIDE, STICKY_DIVIDE -> ScalarFunction.DIVIDE;
             case CHECKED_MULTIPLY, STICKY_MULTIPLY -> ScalarFunction.MULTIPLY;
             default -> call.function();
@@ -117,6 +118,16 @@ final class ExactArithmeticKernel extends CallKernel {
             return tryComputeDecimals(nulls, count, index -> {
                 boolean needsCheck = !isZero(result.loadValue(left, index)) && checksDigits;
                 result.shiftDigits(missingScale + rightScale, mode).divideBy(divisors.values()[index], mode);
+                return needsCheck ? requireMagnitude(result, minResult) : result;
+            });
+        }
+        if (call.function() == ScalarFunction.CHECKED_ADD) {
+            Int128 addend = new Int128();
+            return tryComputeDecimals(nulls, count, index -> {
+                boolean needsCheck = !isZero(result.loadValue(left, index));
+                needsCheck |= !isZero(addend.loadValue(right, index));
+                result.shiftDigits(missingScale, mode)
+                        .addValue(addend.shiftDigits(call.type().scale() - rightScale, mode));
                 return needsCheck ? requireMagnitude(result, minResult) : result;
             });
         }

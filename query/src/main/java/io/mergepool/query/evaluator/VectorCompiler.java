@@ -103,6 +103,7 @@ public final class VectorCompiler {
             case CASE, COALESCE -> new ConditionalKernel(call, this);
             case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> new ComparisonKernel(call, this);
             case ADD,
+                    CHECKED_ADD,
                     SUBTRACT,
                     MULTIPLY,
                     CHECKED_MULTIPLY,

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Arithmetic on values that are not NULL. A result outside its type, and exact division by zero, are errors. */
 public final class NumericFunctions {
-    /** The significant digits that a rounded CHECKED_DIVIDE, CHECKED_MULTIPLY or CHECKED_CAST must keep. */
+    /** The significant digits that a rounded CHECKED_DIVIDE, CHECKED_MULTIPLY, CHECKED_ADD or CHECKED_CAST must keep. */
     public static final int MIN_SIGNIFICANT_DIGITS = 9;
 
     private static final int MAX_ROUNDING_DIGITS = 400;
@@ -137,12 +137,26 @@ public final class NumericFunctions {
                 : rounded;
     }
 
-    static Object computeProductAsDouble(@Nullable Object[] factors) {
+    static BigDecimal computeCheckedSum(BigDecimal left, BigDecimal right, ColumnType type) {
+        BigDecimal rounded = (BigDecimal) Casts.castValue(
+                left.setScale(type.scale(), RoundingMode.HALF_UP)
+                        .add(right.setScale(type.scale(), RoundingMode.HALF_UP)),
+                type);
+        if (hasLostDigits(rounded, left.add(right))) {
+            throw createInvalidArgument(
+                    "The sum of %s and %s has fewer than %d significant digits as %s; round the product in it, or cast that to DOUBLE"
+                            .formatted(
+                                    Casts.formatValue(left), Casts.formatValue(right), MIN_SIGNIFICANT_DIGITS, type));
+        }
+        return rounded;
+    }
+
+    static BigDecimal computeExactProduct(@Nullable Object[] factors) {
         BigDecimal product = BigDecimal.ONE;
         for (Object factor : factors) {
             product = product.multiply(SqlValues.toDecimal(Objects.requireNonNull(factor)));
         }
-        return Casts.castValue(product, ColumnType.DOUBLE);
+        return product;
     }
 
     static BigDecimal castWithoutRounding(Object value, ColumnType type) {

@@ -72,6 +72,10 @@ public enum ScalarFunction {
     STICKY_MULTIPLY,
     /** The DOUBLE nearest to the exact product of two or more DECIMALs. */
     PRODUCT_TO_DOUBLE,
+    /** The same exact product as text, which a variance takes because no DECIMAL has its range. */
+    PRODUCT_TO_TEXT,
+    /** ADD of DECIMALs that are each rounded to the result's scale, with the check of {@link #CHECKED_DIVIDE}. */
+    CHECKED_ADD,
     NEGATE,
     ABS,
     SIGN,
@@ -120,6 +124,8 @@ public enum ScalarFunction {
     ADD_MICROSECONDS,
     /** (TIMESTAMP, name of the time zone in which it is a local time, name of the result's zone). */
     CONVERT_TIMEZONE,
+    /** (time, constant, constant): the time. The constants are for the binder, and the optimizer removes the call. */
+    TAG_TIME,
     /** (start, end, constant name of a {@link TimeField}): the number of unit boundaries between two TIMESTAMPs. */
     DATE_DIFF,
     /** Like DATE_DIFF, but the number of whole units. */

@@ -109,7 +109,10 @@ public final class ScalarFunctions {
                 NumericFunctions.computeArithmetic(function, first, second, type);
             case CHECKED_DIVIDE -> NumericFunctions.computeCheckedQuotient(first, second, type);
             case CHECKED_MULTIPLY -> NumericFunctions.computeCheckedProduct(first, second, type);
-            case PRODUCT_TO_DOUBLE -> NumericFunctions.computeProductAsDouble(arguments);
+            case PRODUCT_TO_DOUBLE -> Casts.castValue(NumericFunctions.computeExactProduct(arguments), type);
+            case PRODUCT_TO_TEXT ->
+                NumericFunctions.computeExactProduct(arguments).toString();
+            case CHECKED_ADD -> NumericFunctions.computeCheckedSum((BigDecimal) first, (BigDecimal) second, type);
             case STICKY_MULTIPLY -> NumericFunctions.computeStickyProduct(first, second, type);
             case STICKY_DIVIDE -> NumericFunctions.computeStickyQuotient(first, second, type);
             case NEGATE -> NumericFunctions.negateNumber(first, type);
@@ -145,6 +148,7 @@ public final class ScalarFunctions {
                         TimeFunctions.createFunction(function, source, second)
                                 .applyAsLong(Values.toLong(source, first)));
             }
+            case TAG_TIME -> first;
             case CONVERT_TIMEZONE -> TimeFunctions.convertTimeZone((Instant) first, (String) second, (String) last);
             case DATE_DIFF -> TimeField.valueOf((String) last).countBoundaries((Instant) first, (Instant) second);
             case TIMESTAMP_DIFF -> TimeField.valueOf((String) last).countWholeUnits((Instant) first, (Instant) second);

@@ -21,7 +21,7 @@ public record AggregateCall(
         AVG,
         MIN,
         MAX,
-        /** These five take and return DOUBLE. */
+        /** These four take a DOUBLE, BIGINT or DECIMAL, or an exact number as text, and return DOUBLE. */
         VAR_POP,
         VAR_SAMP,
         STDDEV_POP,

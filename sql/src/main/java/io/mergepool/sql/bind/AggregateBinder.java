@@ -104,22 +104,22 @@ final class AggregateBinder {
                         operand instanceof Operand.Row row ? encodeRow(row) : coercions.resolveOperand(operand);
                     case MIN, MAX, PERCENTILE_DISC -> coercions.resolveOperand(operand);
                     case SUM, AVG -> coercions.requireNumber(operand, name);
-                    case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP ->
-                        isExactVarianceArgument(operand)
-                                ? coercions.resolveOperand(operand)
-                                : coercions.coerceTo(operand, ColumnType.DOUBLE, name);
+                    case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP -> bindVarianceArgument(name, operand);
                     default -> coercions.coerceTo(operand, ColumnType.DOUBLE, name);
                 };
         };
     }
 
-    /** A checked product becomes a DOUBLE, because its DECIMAL type would round or refuse a small one. */
-    private static boolean isExactVarianceArgument(Operand operand) {
-        return ColumnType.BIGINT.equals(operand.findType())
-                || (operand instanceof Operand.Typed(Expression number)
-                        && number.type().kind() == TypeKind.DECIMAL
-                        && Calls.findArguments(number, ScalarFunction.CHECKED_MULTIPLY)
-                                .isEmpty());
+    /** Keeps an exact number exact. The DECIMAL type of a checked product would refuse a small or a large one. */
+    private Expression bindVarianceArgument(String name, Operand operand) {
+        if (operand instanceof Operand.Typed(Expression number)
+                && (number.type().kind() == TypeKind.BIGINT || number.type().kind() == TypeKind.DECIMAL)) {
+            List<Expression> factors = Calls.listCheckedFactors(number);
+            return factors.size() == 1
+                    ? number
+                    : Calls.createCall(ScalarFunction.PRODUCT_TO_TEXT, ColumnType.VARCHAR, factors);
+        }
+        return context.coercions.coerceTo(operand, ColumnType.DOUBLE, name);
     }
 
     /** Returns a text that is never NULL, and equal for two rows exactly if they are not distinct. */

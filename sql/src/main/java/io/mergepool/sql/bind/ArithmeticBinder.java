@@ -12,7 +12,6 @@ import io.mergepool.query.expression.TimeField;
 import io.mergepool.query.value.Casts;
 import io.mergepool.sql.relation.Calls;
 import java.math.BigDecimal;
-import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -46,17 +45,6 @@ final class ArithmeticBinder {
             return parameter;
         }
         boolean isAdditive = operation == ScalarFunction.ADD || operation == ScalarFunction.SUBTRACT;
-        if (isAdditive && left instanceof Operand.Untyped(DateWithOffset date, int parameterIndex, boolean _)) {
-            if (right instanceof Operand.Interval
-                    && bindTimeArithmetic(operation, date.toUtcTime(), right) instanceof Operand.Typed(Constant sum)
-                    && sum.value() instanceof Instant time) {
-                return new Operand.Untyped(new DateWithOffset(time, date.offset()), parameterIndex);
-            }
-            return bindTimeArithmetic(
-                    operation,
-                    right instanceof Operand.Typed(Expression time) ? resolveDate(left, time) : date.toLocalTime(),
-                    right);
-        }
         if (isAdditive && isTime(left)) {
             return bindTimeArithmetic(operation, coercions.resolveOperand(left), right);
         } else if (operation == ScalarFunction.ADD && isTime(right)) {
@@ -90,6 +78,9 @@ final class ArithmeticBinder {
             coercions.checkNotMixed(sides);
         }
         Expression first = coercions.requireNumber(Operand.of(sides.getFirst()), DESCRIPTION);
+        if (isAdditive && context.statement.hasExponentLiteral()) {
+            return Operand.of(createCheckedSum(operation, first, sides.getLast()));
+        }
         return Operand.of(
                 checksProduct
                         ? createCheckedProduct(first, sides.getLast())
@@ -112,6 +103,25 @@ final class ArithmeticBinder {
                 type,
                 toDecimal(left),
                 toDecimal(right));
+    }
+
+    /** Returns a sum or difference that is checked if it has a smaller scale than a product in it. */
+    private static Expression createCheckedSum(ScalarFunction operation, Expression left, Expression right) {
+        Expression exactSum = createArithmetic(operation, left, right);
+        if (exactSum.type().kind() != TypeKind.DECIMAL) {
+            return exactSum;
+        }
+        ColumnType type = TypeRules.getSumOfTermsType(left, right);
+        Expression addend = toDecimal(right);
+        return type.equals(exactSum.type())
+                ? exactSum
+                : Calls.createCall(
+                        ScalarFunction.CHECKED_ADD,
+                        type,
+                        toDecimal(left),
+                        operation == ScalarFunction.ADD
+                                ? addend
+                                : Calls.createCall(ScalarFunction.NEGATE, addend.type(), addend));
     }
 
     /** Returns the unbound parameter that stands for the result, if the other operand is one too or is an integer constant. */
@@ -175,21 +185,20 @@ final class ArithmeticBinder {
             throw createInvalidArgument("Cannot combine %s and %s with %s; use an INTERVAL"
                     .formatted(time.type(), value.type(), isSubtraction ? "-" : "+"));
         }
+        List<Expression> sides = coercions.times.alignOperands(List.of(time, value));
         return isDate && value.type().kind() == TypeKind.DATE
                 ? Operand.of(Intervals.createDifference(ScalarFunction.DATE_DIFF, TimeField.DAY, value, time))
-                : Intervals.subtractTimes(time, value);
+                : Intervals.subtractTimes(sides.getFirst(), sides.getLast());
     }
 
-    private static Expression shiftTime(Expression time, Operand.Interval interval, boolean isSubtraction) {
-        return Intervals.addInterval(time, isSubtraction ? Intervals.negateInterval(interval) : interval);
+    private Expression shiftTime(Expression time, Operand.Interval interval, boolean isSubtraction) {
+        return coercions.times.addInterval(time, isSubtraction ? Intervals.negateInterval(interval) : interval);
     }
 
     /** An untyped operand beside a time is another time, an interval or a number of days, as its text suggests. */
     private Operand resolveBesideTime(Operand.Untyped untyped, Expression time, boolean isNullATime) {
         ColumnType timeType = time.type();
-        if (untyped.value() instanceof DateWithOffset) {
-            return Operand.of(resolveDate(untyped, time));
-        }
+
         if (untyped.value() instanceof String text && Longs.tryParse(text.strip()) == null) {
             return DATE_PREFIX.matcher(text).lookingAt()
                     ? Operand.of(coercions.castTo(untyped, timeType))
@@ -199,11 +208,6 @@ final class ArithmeticBinder {
             return isNullATime ? Operand.of(coercions.castTo(untyped, timeType)) : Intervals.requireInterval(untyped);
         }
         return Operand.of(coercions.resolveOperand(untyped, ColumnType.BIGINT, Coercions.Usage.ASSIGNMENT));
-    }
-
-    /** Resolves a {@link DateWithOffset} that is combined with {@code time}. */
-    private Expression resolveDate(Operand date, Expression time) {
-        return coercions.castTo(coercions.dates.dropOffsetBeside(date, List.of(time)), ColumnType.TIMESTAMP);
     }
 
     private static boolean isTime(Operand operand) {

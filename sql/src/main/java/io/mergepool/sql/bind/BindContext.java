@@ -81,7 +81,7 @@ final class BindContext {
                     .formatted(statement.parameterCount(), values.length));
         }
         parameters = values;
-        coercions.startExecution();
+        coercions.startExecution(values);
         hasSelectedNullTyping = false;
         nodeCount = 0;
         textLength = 0;
@@ -106,7 +106,7 @@ final class BindContext {
         return switch (parameters[index]) {
             case DeclaredParameter declared -> bindDeclaredParameter(declared, index);
             case IntervalParameter interval -> Intervals.requireInterval(new Operand.Untyped(interval.text(), index));
-            case DateWithOffset date -> new Operand.Untyped(date, index);
+            case ClientDate date -> Operand.of(coercions.times.bindParameter(date));
             case null, default -> bindLiteralParameter(parameters[index], index);
         };
     }

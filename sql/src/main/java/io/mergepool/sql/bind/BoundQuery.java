@@ -1,5 +1,6 @@
 package io.mergepool.sql.bind;
 
+import io.mergepool.format.ColumnType;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.ColumnReference;
 import io.mergepool.sql.relation.Relation;
@@ -13,8 +14,13 @@ import java.util.Set;
  * or untyped, so that a set operation or INSERT can still give it a type.
  */
 record BoundQuery(Relation relation, List<String> names, List<Operand> outputs) {
+    /** Returns the columns of a statement's result, in which each TIMESTAMP is an instant. */
     List<Expression> resolveOutputs(BindContext context) {
-        return outputs.stream().map(context.coercions::resolveOperand).toList();
+        return outputs.stream()
+                .map(context.coercions::resolveOperand)
+                .map(output ->
+                        output.type().equals(ColumnType.TIMESTAMP) ? context.coercions.times.toInstant(output) : output)
+                .toList();
     }
 
     /** Resolves each untyped output by the type of the one of {@code comparands} at its index. */

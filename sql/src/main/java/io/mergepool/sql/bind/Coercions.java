@@ -16,6 +16,7 @@ import io.mergepool.query.value.SqlErrors;
 import io.mergepool.query.value.SqlValues;
 import io.mergepool.sql.relation.Calls;
 import io.mergepool.sql.relation.ColumnAllocator;
+import io.mergepool.sql.relation.TimeFrame;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
@@ -34,12 +35,10 @@ final class Coercions {
     private final Map<Integer, ColumnType> parameterTypes = new HashMap<>();
     private final Map<Integer, Integer> leftIndexesByRightIndex = new HashMap<>();
     private final WideNumbers wideNumbers = new WideNumbers();
-    private final ColumnAllocator allocator;
-    final DateParameters dates;
+    final ClientTimes times;
 
     Coercions(ColumnAllocator allocator) {
-        this.allocator = allocator;
-        this.dates = new DateParameters(allocator);
+        this.times = new ClientTimes(allocator);
     }
 
     /** How an untyped operand relates to the type beside it. */
@@ -55,9 +54,9 @@ final class Coercions {
     }
 
     /** Starts binding the statement for one row of parameters. */
-    void startExecution() {
+    void startExecution(@Nullable Object[] parameters) {
         wideNumbers.forgetConversions();
-        dates.forgetDates();
+        times.setParameters(parameters);
     }
 
     /** Stock drivers convert a value to this type without any check, so it is the one that loses least. */
@@ -101,8 +100,7 @@ final class Coercions {
     Expression resolveOperand(Operand operand, ColumnType type, Usage usage) {
         return switch (operand) {
             case Operand.Typed typed -> typed.expression();
-            case Operand.Untyped(DateWithOffset date, int _, boolean _) ->
-                type.equals(ColumnType.TIMESTAMP) ? dates.createLocalTime(date) : date.toUtcTime();
+
             case Operand.Untyped(BigDecimal number, int _, boolean _)
             when type.kind() == TypeKind.VARCHAR -> wideNumbers.convertNumber(number);
             case Operand.Untyped(BigDecimal number, int parameterIndex, boolean _)
@@ -131,15 +129,14 @@ final class Coercions {
         };
     }
 
-    private Constant readOperand(Operand.Untyped operand, ColumnType type, Usage usage) {
+    private Expression readOperand(Operand.Untyped operand, ColumnType type, Usage usage) {
         Constant constant = readValue(operand.value(), type, usage);
-        if (type.kind() == TypeKind.TIMESTAMP
+        boolean isLocalTime = times.hasClientZone()
+                && Casts.isTemporal(type)
                 && operand.value() instanceof String text
-                && allocator.isZoneless(constant)
-                && TIME_WITH_ZONE.matcher(text).find()) {
-            allocator.recordInstant(constant);
-        }
-        return constant;
+                && (type.kind() == TypeKind.DATE
+                        || !TIME_WITH_ZONE.matcher(text).find());
+        return isLocalTime ? times.tagTime(constant, TimeFrame.LOCAL) : constant;
     }
 
     private static Constant readValue(@Nullable Object value, ColumnType type, Usage usage) {
@@ -218,7 +215,7 @@ final class Coercions {
         for (Operand operand : operands) {
             if (operand instanceof Operand.Untyped untyped) {
                 type = untyped.isFloat() ? ColumnType.DOUBLE : type;
-                type = untyped.value() instanceof DateWithOffset ? ColumnType.TIMESTAMP : type;
+
             } else {
                 expressions.add(resolveOperand(operand));
             }
@@ -228,19 +225,10 @@ final class Coercions {
                 operands.forEach(this::checkNotOversized);
             }
             type = expressions.isEmpty() ? type : TypeRules.getCommonType(expressions, description);
-            List<Expression> typedExpressions = expressions;
             expressions = new ArrayList<>(operands.size());
             for (Operand operand : operands) {
-                boolean keepsOffset = usage != Usage.COMPARISON || operand instanceof Operand.Typed;
-                expressions.add(resolveOperand(
-                        keepsOffset ? operand : dates.dropOffsetBeside(operand, typedExpressions), type, usage));
+                expressions.add(resolveOperand(operand, type, usage));
             }
-        }
-        if (usage == Usage.COMPARISON && Casts.isTemporal(expressions.getFirst().type())) {
-            List<Expression> times = expressions;
-            expressions = times.stream()
-                    .map(time -> resolveOperand(dates.dropOffsetBeside(Operand.of(time), times)))
-                    .toList();
         }
         if (usage != Usage.FACTOR) {
             checkNotMixed(expressions);
@@ -264,7 +252,8 @@ final class Coercions {
         if (doubles != null) {
             return doubles;
         }
-        List<Expression> expressions = resolveTogether(operands, ColumnType.VARCHAR, Usage.TERM, description);
+        List<Expression> expressions =
+                times.alignAlternatives(resolveTogether(operands, ColumnType.VARCHAR, Usage.TERM, description));
         ColumnType type = TypeRules.getCommonType(expressions, description);
         return expressions.stream()
                 .map(expression -> Calls.createCast(expression, type))
@@ -312,8 +301,7 @@ final class Coercions {
     }
 
     Expression requireTime(Operand operand, String description) {
-        Expression expression =
-                resolveOperand(dates.dropOffsetBeside(operand, List.of()), ColumnType.TIMESTAMP, Usage.TERM);
+        Expression expression = resolveOperand(operand, ColumnType.TIMESTAMP, Usage.TERM);
         if (!Casts.isTemporal(expression.type())) {
             throw createTypeError(description, "DATE or TIMESTAMP", expression);
         }
@@ -340,7 +328,7 @@ final class Coercions {
                         && (type.scale() >= source.scale()
                                 || Casts.countIntegerDigits(type) > Casts.countIntegerDigits(source))
                 ? new Call(ScalarFunction.DIVIDE, quotient, type)
-                : Calls.createCast(type.kind() == TypeKind.DATE ? dates.dropOffsets(expression) : expression, type);
+                : Calls.createCast(type.kind() == TypeKind.DATE ? times.toLocalTime(expression) : expression, type);
     }
 
     /**
@@ -370,6 +358,9 @@ final class Coercions {
     /** Converts the value that a statement assigns to {@code column}. */
     Expression castForColumn(Operand operand, Column column) {
         ColumnType type = column.type();
+        if (type.kind() == TypeKind.TIMESTAMP) {
+            return times.toInstant(castTo(operand, type));
+        }
         if (!column.refusesRounding()) {
             return castTo(operand, type);
         }

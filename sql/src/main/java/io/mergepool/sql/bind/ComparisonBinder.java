@@ -62,8 +62,8 @@ final class ComparisonBinder {
                     Intervals.toMicros(Intervals.requireInterval(left)),
                     Intervals.toMicros(Intervals.requireInterval(right)));
         }
-        List<Expression> sides = context.coercions.resolveTogether(
-                List.of(left, right), ColumnType.VARCHAR, Coercions.Usage.COMPARISON, DESCRIPTION);
+        List<Expression> sides = context.coercions.times.alignComparands(context.coercions.resolveTogether(
+                List.of(left, right), ColumnType.VARCHAR, Coercions.Usage.COMPARISON, DESCRIPTION));
         Expression first = sides.getFirst();
         Expression second = sides.getLast();
         ColumnType type = TypeRules.getCommonType(sides, DESCRIPTION);
@@ -161,16 +161,16 @@ final class ComparisonBinder {
         if (type == null) {
             return null;
         }
-        Operand element =
-                context.coercions.dates.dropOffsetBeside(candidate, List.of(context.coercions.resolveOperand(operand)));
-        if (element instanceof Operand.Typed typed
+        ClientTimes times = context.coercions.times;
+        if (!(times.hasClientZone() && Casts.isTemporal(type))
+                && candidate instanceof Operand.Typed typed
                 && typed.expression() instanceof Constant constant
                 && constant.type().equals(type)) {
             return constant.value() == null ? null : constant;
         }
         Expression probe = new ColumnReference(Integer.MAX_VALUE, type);
-        Expression equality =
-                Simplifier.simplifyExpression(bindComparison(ScalarFunction.EQUAL, Operand.of(probe), element));
+        Operand comparand = Operand.of(times.copyFrame(context.coercions.resolveOperand(operand), probe));
+        Expression equality = Simplifier.simplifyExpression(bindComparison(ScalarFunction.EQUAL, comparand, candidate));
         List<Expression> sides = Calls.findArguments(equality, ScalarFunction.EQUAL);
         return !sides.isEmpty() && sides.getFirst().equals(probe) && sides.getLast() instanceof Constant constant
                 ? constant

@@ -93,7 +93,7 @@ final class ExpressionBinder {
 
     private Operand bindNode(ExpressionSyntax syntax) {
         nodeDepth++;
-        Operand operand = convertNode(syntax);
+        Operand operand = coercions.times.tagDateConstant(convertNode(syntax));
         if (--nodeDepth == 0 && !operandsBySyntax.isEmpty()) {
             operandsBySyntax.clear();
         }
@@ -129,7 +129,13 @@ final class ExpressionBinder {
             when cast.operand() instanceof ExpressionSyntax.Operation division
                     && division.operator() == ScalarFunction.DIVIDE ->
                 bindQuotientCast(division.operands(), cast.type());
-            case ExpressionSyntax.Cast(ExpressionSyntax operand, ColumnType type) -> {
+            case ExpressionSyntax.Cast cast
+            when ColumnType.TIMESTAMP.equals(cast.type()) -> {
+                Expression time = coercions.castTo(bindOperand(cast.operand()), ColumnType.TIMESTAMP);
+                yield Operand.of(
+                        cast.hasTimeZone() ? coercions.times.toInstant(time) : coercions.times.toLocalTime(time));
+            }
+            case ExpressionSyntax.Cast(ExpressionSyntax operand, ColumnType type, boolean _) -> {
                 int timeReadCount = context.getTimeReadCount();
                 Operand bound = bindOperand(operand);
                 yield bindCast(bound, type, context.getTimeReadCount() > timeReadCount);
@@ -227,13 +233,9 @@ final class ExpressionBinder {
                 bindUniformCall(operator, operands, ColumnType.VARCHAR, ColumnType.VARCHAR);
             case LIKE -> bindUniformCall(operator, operands, ColumnType.VARCHAR, ColumnType.BOOLEAN);
             case POWER -> bindUniformCall(operator, operands, ColumnType.DOUBLE, ColumnType.DOUBLE);
-            default -> {
-                // Where aggregates are allowed, an operand must stay equal to its grouping key.
-                List<Operand> sides =
-                        scope.getClause().allowsAggregates() ? operands : coercions.dates.alignAlternatives(operands);
-                yield Operand.of(
-                        new ComparisonBinder(context).bindComparison(operator, sides.getFirst(), sides.getLast()));
-            }
+            default ->
+                Operand.of(new ComparisonBinder(context)
+                        .bindComparison(operator, operands.getFirst(), operands.getLast()));
         };
     }
 
@@ -361,14 +363,17 @@ final class ExpressionBinder {
     private Expression bindAnyComparison(ExpressionSyntax.AnyComparison syntax) {
         List<Operand> elements =
                 context.countCopy(bindOperand(syntax.operand())).getElements();
-        BoundTable table = toTable(bindSubquery(syntax.query()).resolveBeside(elements, context), elements.size());
-        List<Expression> operands = IntStream.range(0, elements.size())
-                .mapToObj(index -> coercions.resolveOperand(
-                        coercions.dates.dropOffsetBeside(
-                                elements.get(index), List.of(table.columns().get(index))),
-                        table.columns().get(index).type(),
-                        Coercions.Usage.COMPARISON))
-                .toList();
+        BoundQuery query = bindSubquery(syntax.query()).resolveBeside(elements, context);
+        List<Operand> outputs = new ArrayList<>(query.outputs());
+        List<Expression> operands = new ArrayList<>();
+        for (int index = 0; index < Math.min(elements.size(), outputs.size()); index++) {
+            Expression output = coercions.resolveOperand(outputs.get(index));
+            List<Expression> sides = coercions.times.alignComparands(List.of(
+                    coercions.resolveOperand(elements.get(index), output.type(), Coercions.Usage.COMPARISON), output));
+            operands.add(sides.getFirst());
+            outputs.set(index, Operand.of(sides.getLast()));
+        }
+        BoundTable table = toTable(new BoundQuery(query.relation(), query.names(), outputs), elements.size());
         Expression condition = new ComparisonBinder(context)
                 .bindRowComparison(syntax.comparison(), Operand.ofAll(operands), Operand.ofAll(table.columns()));
         // The matches and the NULLs are found in separate reads of the subquery.

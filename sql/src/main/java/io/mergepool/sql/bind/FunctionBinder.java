@@ -19,13 +19,17 @@ import io.mergepool.query.value.SqlErrors;
 import io.mergepool.sql.parse.ExpressionSyntax;
 import io.mergepool.sql.parse.TableNames;
 import io.mergepool.sql.relation.Calls;
+import io.mergepool.sql.relation.TimeFrame;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Binds one call of a scalar function by its name. Only what is listed here can run. */
 final class FunctionBinder {
+    private static final Pattern UTC_NAME = Pattern.compile("(Etc/)?(UTC|GMT)|Z|[+-]00(:?00)?");
+
     private final BindContext context;
     private final Coercions coercions;
     private final String name;
@@ -108,32 +112,18 @@ final class FunctionBinder {
                     "minute",
                     "second",
                     "epoch" -> bindExtraction(name, getOperands(1).getFirst());
-            case "date_trunc" -> {
-                Expression time =
-                        Calls.removeDateCast(requireCalendarTime(getOperands(2).getLast()));
-                yield Calls.createCast(
-                        Calls.createCall(
-                                ScalarFunction.DATE_TRUNC,
-                                time.type(),
-                                time,
-                                Calls.createText(bindUnit().name())),
-                        ColumnType.TIMESTAMP);
-            }
+            case "date_trunc" ->
+                coercions.times.truncateTime(
+                        coercions.requireTime(getOperands(2).getLast(), name), bindUnit());
             case "timestampadd", "dateadd" -> {
                 Operand time = getOperands(3).getLast();
                 Operand.Interval interval = Intervals.scaleInterval(
                         ScalarFunction.MULTIPLY,
                         Intervals.createUnit(bindUnit()),
                         coercions.coerceTo(operands.get(1), BIGINT, name));
-                yield DateParameters.isDate(time)
-                        ? coercions.castTo(
-                                new ArithmeticBinder(context).bindArithmetic(ScalarFunction.ADD, time, interval),
-                                ColumnType.TIMESTAMP)
-                        : Intervals.addInterval(coercions.requireTime(time, name), interval);
+                yield coercions.times.addInterval(coercions.requireTime(time, name), interval);
             }
-            case "convert_tz" ->
-                bindSignature(
-                        ScalarFunction.CONVERT_TIMEZONE, ColumnType.TIMESTAMP, ColumnType.TIMESTAMP, VARCHAR, VARCHAR);
+            case "convert_tz" -> bindZoneConversion();
             case "to_timestamp" ->
                 Intervals.addInterval(
                         TypeRules.createLiteral(Instant.EPOCH),
@@ -161,6 +151,16 @@ final class FunctionBinder {
                         ? createInvalidArgument(name + " needs an OVER clause")
                         : createUnsupported("The function " + SqlErrors.quoteValue(name));
         };
+    }
+
+    /** The result is an instant only in UTC. */
+    private Expression bindZoneConversion() {
+        Expression time = bindSignature(
+                ScalarFunction.CONVERT_TIMEZONE, ColumnType.TIMESTAMP, ColumnType.TIMESTAMP, VARCHAR, VARCHAR);
+        boolean isUtc = coercions.resolveOperand(operands.getLast()) instanceof Constant zone
+                && zone.value() instanceof String zoneName
+                && UTC_NAME.matcher(zoneName).matches();
+        return coercions.times.tagTime(time, isUtc ? TimeFrame.INSTANT : TimeFrame.LOCAL);
     }
 
     private Expression bindTypeOid() {
@@ -324,7 +324,10 @@ final class FunctionBinder {
                 : Calls.createCall(
                         ScalarFunction.EXTRACT,
                         field == TimeField.EPOCH ? DOUBLE : BIGINT,
-                        Calls.removeDateCast(requireCalendarTime(source)),
+                        Calls.removeDateCast(
+                                field == TimeField.EPOCH
+                                        ? coercions.requireTime(source, name)
+                                        : requireCalendarTime(source)),
                         Calls.createText(field.name()));
     }
 
@@ -333,19 +336,16 @@ final class FunctionBinder {
         TimeField unit = bindUnit();
         boolean countsDates =
                 function == ScalarFunction.DATE_DIFF && unit.getMicroCount() % TimeField.MICROS_PER_DAY == 0;
-        if (!countsDates && times.stream().anyMatch(DateParameters::isDate)) {
-            times = Operand.ofAll(
-                    coercions.resolveTogether(times, ColumnType.TIMESTAMP, Coercions.Usage.COMPARISON, name));
-        }
-        return Intervals.createDifference(
-                function,
-                unit,
-                countsDates ? requireCalendarTime(times.getFirst()) : coercions.requireTime(times.getFirst(), name),
-                countsDates ? requireCalendarTime(times.getLast()) : coercions.requireTime(times.getLast(), name));
+        List<Expression> sides = countsDates
+                ? times.stream().map(this::requireCalendarTime).toList()
+                : coercions.times.alignOperands(times.stream()
+                        .map(time -> coercions.requireTime(time, name))
+                        .toList());
+        return Intervals.createDifference(function, unit, sides.getFirst(), sides.getLast());
     }
 
     private Expression requireCalendarTime(Operand time) {
-        return coercions.dates.dropOffsetsIfZoneless(coercions.requireTime(time, name));
+        return coercions.times.toLocalTime(coercions.requireTime(time, name));
     }
 
     private TimeField bindUnit() {

@@ -16,7 +16,7 @@ sealed interface Operand {
     /**
      * A value whose type follows from its use.
      *
-     * @param value null, a String, the Double, Float or {@link DateWithOffset} of a parameter, or a BigDecimal that no DECIMAL type holds
+     * @param value null, a String, the Double or Float of a parameter, or a BigDecimal that no DECIMAL type holds
      * @param isDeclaredFloat whether it is a parameter that is declared as floating-point, and so is typed as one even if NULL
      */
     record Untyped(@Nullable Object value, int parameterIndex, boolean isDeclaredFloat) implements Operand {

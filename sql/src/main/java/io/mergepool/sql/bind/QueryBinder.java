@@ -9,6 +9,7 @@ import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.ColumnReference;
 import io.mergepool.query.expression.Expression.Constant;
 import io.mergepool.query.plan.JoinKind;
+import io.mergepool.sql.optimize.Simplifier;
 import io.mergepool.sql.parse.QuerySyntax;
 import io.mergepool.sql.parse.QuerySyntax.SetOperator;
 import io.mergepool.sql.relation.Calls;
@@ -89,7 +90,10 @@ final class QueryBinder {
         List<@Nullable Object[]> constantRows = new ArrayList<>();
         List<Relation> relations = new ArrayList<>(List.of(new Relation.Rows(columns, constantRows)));
         List<List<Expression>> outputs = new ArrayList<>(List.of(List.copyOf(columns)));
-        for (List<Expression> row : rows) {
+        for (List<Expression> boundRow : rows) {
+            List<Expression> row = context.coercions.times.hasClientZone()
+                    ? boundRow.stream().map(Simplifier::simplifyExpression).toList()
+                    : boundRow;
             if (Iterables.all(row, Constant.class::isInstance)) {
                 constantRows.add(Calls.evaluateConstants(row));
             } else {

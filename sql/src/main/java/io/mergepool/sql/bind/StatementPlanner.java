@@ -119,7 +119,17 @@ public final class StatementPlanner {
      */
     public static StatementPlan planStatement(
             ParsedStatement statement, Catalog catalog, List<@Nullable Object[]> parameterRows, Instant startTime) {
-        return limitRecursion(() -> planStatement(new BindContext(statement, catalog, startTime, true), parameterRows));
+        BindContext context = new BindContext(statement, catalog, startTime, true);
+        try {
+            return limitRecursion(() -> planStatement(context, parameterRows));
+        } catch (MergepoolException error) {
+            if (!context.coercions.times.hasMetMixedTime()) {
+                throw error;
+            }
+            BindContext convertingContext = new BindContext(statement, catalog, startTime, true);
+            convertingContext.coercions.times.convertMixedTimes();
+            return limitRecursion(() -> planStatement(convertingContext, parameterRows));
+        }
     }
 
     /** The depth of a plan is known only once it is built, and building one far above the limit exhausts the stack. */

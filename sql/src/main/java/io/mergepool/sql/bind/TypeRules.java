@@ -149,6 +149,45 @@ final class TypeRules {
         return scale > type.scale() ? createDecimal(integerDigits, scale) : type;
     }
 
+    /**
+     * Returns the type of a sum. A checked product in it gives up the digits that {@link #getProductType} has added, as far as the
+     * other term needs them before the point.
+     */
+    static ColumnType getSumOfTermsType(Expression left, Expression right) {
+        ColumnType type = getDecimalResultType(ScalarFunction.ADD, left, right);
+        if (type.scale() <= MIN_ROUNDED_PRODUCT_SCALE) {
+            return type;
+        }
+        int integerDigits = Math.max(countIntegerDigits(left), countIntegerDigits(right));
+        int scale = Math.max(
+                ColumnType.MAX_PRECISION - integerDigits, Math.max(getRequiredScale(left), getRequiredScale(right)));
+        return scale < Math.max(getSignificantScale(left), getSignificantScale(right))
+                ? createDecimal(ColumnType.MAX_PRECISION, scale)
+                : type;
+    }
+
+    private static int getRequiredScale(Expression term) {
+        if (!(term instanceof Expression.Call call)) {
+            return getSignificantScale(term);
+        }
+        return switch (call.function()) {
+            case CHECKED_MULTIPLY ->
+                Math.min(
+                        term.type().scale(),
+                        getDecimalResultType(
+                                        ScalarFunction.MULTIPLY,
+                                        call.arguments().getFirst(),
+                                        call.arguments().getLast())
+                                .scale());
+            case CHECKED_ADD, ADD, SUBTRACT, NEGATE, ABS ->
+                call.arguments().stream()
+                        .mapToInt(TypeRules::getRequiredScale)
+                        .max()
+                        .orElseThrow();
+            default -> term.type().scale();
+        };
+    }
+
     private static int getMaxMagnitude(Expression number) {
         return number instanceof Constant ? getMagnitude(number) : countIntegerDigits(number);
     }

@@ -9,6 +9,7 @@ import io.mergepool.query.expression.Expression.ColumnReference;
 import io.mergepool.query.plan.SortKey;
 import io.mergepool.query.plan.WindowCall;
 import io.mergepool.query.plan.WindowCall.FrameBound;
+import io.mergepool.query.value.Casts;
 import io.mergepool.sql.relation.ColumnAllocator;
 import io.mergepool.sql.relation.Relation;
 import java.util.BitSet;
@@ -56,9 +57,9 @@ final class Windows {
             if (window.aggregate() != null) {
                 return window.aggregate().createResultColumn(allocator);
             }
-            // Only lag, first_value and the like have the type TIMESTAMP.
-            return window.type().equals(ColumnType.TIMESTAMP)
-                    ? allocator.createColumn(window.arguments().getFirst())
+            // Only lag, first_value and the like return a time. The last argument of lag and lead is an alternative.
+            return Casts.isTemporal(window.type())
+                    ? allocator.createChoiceColumn(window.arguments())
                     : allocator.createColumn(window.type());
         });
     }

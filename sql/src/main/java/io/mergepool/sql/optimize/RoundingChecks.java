@@ -33,7 +33,7 @@ final class RoundingChecks {
     /** Returns {@code call} without the checks that its own rounding or comparison makes unnecessary. */
     static Call removeChecks(Call call) {
         if (call.function() == ScalarFunction.CAST && call.type().equals(ColumnType.DOUBLE)) {
-            List<Expression> factors = listFactors(call.arguments().getFirst());
+            List<Expression> factors = Calls.listCheckedFactors(call.arguments().getFirst());
             return factors.size() == 1 ? call : new Call(ScalarFunction.PRODUCT_TO_DOUBLE, factors, call.type());
         }
         BigDecimal constant = call.function().isComparison() ? findNonzeroConstant(call.arguments()) : null;
@@ -55,15 +55,6 @@ final class RoundingChecks {
                     call.type());
         }
         return removeFromArguments(call, new Use(scale, scale));
-    }
-
-    private static List<Expression> listFactors(Expression number) {
-        List<Expression> factors = Calls.findArguments(number, ScalarFunction.CHECKED_MULTIPLY);
-        return factors.isEmpty()
-                ? List.of(number)
-                : factors.stream()
-                        .flatMap(factor -> listFactors(factor).stream())
-                        .toList();
     }
 
     /** Returns the digits after the point to which {@code call} rounds its argument, if it does. */

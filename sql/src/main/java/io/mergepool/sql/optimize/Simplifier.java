@@ -35,6 +35,7 @@ public final class Simplifier {
         }
         return switch (call.function()) {
             case AND, OR -> simplifyConnective(call.function(), arguments);
+            case TAG_TIME -> arguments.getFirst();
             case NOT -> negateCondition(arguments.getFirst());
             case CASE -> simplifyCase(arguments, call.type());
             case COALESCE -> simplifyCoalesce(arguments, call.type());

@@ -296,8 +296,9 @@ final class ExpressionParser {
         if (next.kind() == Token.Kind.STRING
                 || tokens.isAt("TIMESTAMP", "WITH")
                 || tokens.isAt("TIMESTAMP", "WITHOUT")) {
+            boolean hasTimeZone = TypeParser.isAtZonedTimestamp(tokens);
             ColumnType type = TypeParser.parseType(tokens);
-            return new ExpressionSyntax.Cast(parseAbove(Precedence.CAST), type);
+            return new ExpressionSyntax.Cast(parseAbove(Precedence.CAST), type, hasTimeZone);
         }
         List<String> parts = tokens.parseQualifiedName();
         if (tokens.acceptText("(")) {
@@ -368,7 +369,8 @@ final class ExpressionParser {
         Integer fractionDigits = tokens.isAt("TIMESTAMP", "(") || tokens.isAt("TIMESTAMPTZ", "(")
                 ? Ints.tryParse(tokens.peekToken(2).text())
                 : null;
-        ExpressionSyntax cast = new ExpressionSyntax.Cast(operand, TypeParser.parseType(tokens));
+        boolean hasTimeZone = TypeParser.isAtZonedTimestamp(tokens);
+        ExpressionSyntax cast = new ExpressionSyntax.Cast(operand, TypeParser.parseType(tokens), hasTimeZone);
         return fractionDigits == null || fractionDigits >= MICROSECOND_DIGITS
                 ? cast
                 : roundTimestamp(cast, fractionDigits);
@@ -396,7 +398,7 @@ final class ExpressionParser {
         tokens.expectText("}");
         return kind.matches("FN")
                 ? applyJdbcDefinition(content)
-                : new ExpressionSyntax.Cast(content, kind.matches("D") ? ColumnType.DATE : ColumnType.TIMESTAMP);
+                : new ExpressionSyntax.Cast(content, kind.matches("D") ? ColumnType.DATE : ColumnType.TIMESTAMP, false);
     }
 
     /** JDBC's LOG is the natural logarithm, its DAYOFWEEK is 1 for Sunday, and its LENGTH omits trailing spaces. */

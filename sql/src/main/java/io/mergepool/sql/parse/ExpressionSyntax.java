@@ -45,8 +45,9 @@ public sealed interface ExpressionSyntax {
      * CAST or the {@code ::} operator.
      *
      * @param type null for DECIMAL without a precision
+     * @param hasTimeZone whether the type is written as TIMESTAMPTZ or TIMESTAMP WITH TIME ZONE
      */
-    record Cast(ExpressionSyntax operand, @Nullable ColumnType type) implements ExpressionSyntax {}
+    record Cast(ExpressionSyntax operand, @Nullable ColumnType type, boolean hasTimeZone) implements ExpressionSyntax {}
 
     /**
      * An INTERVAL operand of date arithmetic.

@@ -16,6 +16,13 @@ final class TypeParser {
         return new Column(name, Objects.requireNonNullElse(type, ColumnType.DEFAULT_DECIMAL), true, type == null);
     }
 
+    /** Returns whether the next tokens are TIMESTAMPTZ or TIMESTAMP WITH TIME ZONE, with or without a precision. */
+    static boolean isAtZonedTimestamp(TokenStream tokens) {
+        return tokens.isAt("TIMESTAMPTZ")
+                || tokens.isAt("TIMESTAMP", "WITH")
+                || (tokens.isAt("TIMESTAMP", "(") && tokens.peekToken(4).matches("WITH"));
+    }
+
     /** Returns null for DECIMAL without a precision. */
     static @Nullable ColumnType parseType(TokenStream tokens) {
         if (tokens.acceptAny("BOOLEAN", "BOOL")) {

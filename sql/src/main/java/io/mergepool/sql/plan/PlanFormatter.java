@@ -194,7 +194,7 @@ public final class PlanFormatter {
             case LESS_OR_EQUAL -> "<=";
             case GREATER -> ">";
             case GREATER_OR_EQUAL -> ">=";
-            case ADD -> "+";
+            case ADD, CHECKED_ADD -> "+";
             case SUBTRACT -> "-";
             case MULTIPLY, CHECKED_MULTIPLY, STICKY_MULTIPLY -> "*";
             case DIVIDE, CHECKED_DIVIDE, STICKY_DIVIDE -> "/";

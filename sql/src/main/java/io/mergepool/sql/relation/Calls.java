@@ -44,11 +44,7 @@ public final class Calls {
         }
         try {
             Object value = evaluateConstant(call);
-            // The binder knows the origin of a time by the identity of its constant.
-            int selectedIndex = isChoice(function) ? arguments.indexOf(new Constant(value, type)) : -1;
-            if (selectedIndex >= 0 && type.kind() == TypeKind.TIMESTAMP) {
-                return arguments.get(selectedIndex);
-            }
+
             return value instanceof String text && text.length() > textLength + MAX_FOLDED_TEXT_GROWTH
                     ? call
                     : new Constant(value, type);
@@ -62,14 +58,6 @@ public final class Calls {
 
     public static Expression createCall(ScalarFunction function, ColumnType type, Expression... arguments) {
         return createCall(function, type, List.of(arguments));
-    }
-
-    /** Returns whether the result of {@code function} is one of its arguments. */
-    public static boolean isChoice(ScalarFunction function) {
-        return switch (function) {
-            case CASE, COALESCE, GREATEST, LEAST -> true;
-            default -> false;
-        };
     }
 
     public static Expression createPredicate(ScalarFunction function, Expression... arguments) {
@@ -117,6 +105,16 @@ public final class Calls {
     /** Returns the arguments of {@code expression} if it calls {@code function}, and otherwise an empty list. */
     public static List<Expression> findArguments(Expression expression, ScalarFunction function) {
         return expression instanceof Call call && call.function() == function ? call.arguments() : List.of();
+    }
+
+    /** Returns the factors of nested checked products, or else {@code number} alone. */
+    public static List<Expression> listCheckedFactors(Expression number) {
+        List<Expression> factors = findArguments(number, ScalarFunction.CHECKED_MULTIPLY);
+        return factors.isEmpty()
+                ? List.of(number)
+                : factors.stream()
+                        .flatMap(factor -> listCheckedFactors(factor).stream())
+                        .toList();
     }
 
     /** Evaluates all parts of {@code expression}, which reads no column. */

@@ -2,7 +2,7 @@ package io.mergepool.sql.relation;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Sets;
+import com.google.common.collect.Lists;
 import io.mergepool.format.ColumnType;
 import io.mergepool.protocol.TypeKind;
 import io.mergepool.query.expression.Expression;
@@ -11,16 +11,16 @@ import io.mergepool.query.expression.Expression.ColumnReference;
 import io.mergepool.query.expression.Expression.Constant;
 import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.query.expression.TimeField;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
-import java.util.BitSet;
+import io.mergepool.query.value.Casts;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Hands out the identifiers of one statement's columns and shared subplans. */
 public final class ColumnAllocator {
-    private final BitSet zonelessIds = new BitSet();
-    private final Set<Constant> instants = Sets.newIdentityHashSet();
+    private final Map<ColumnReference, TimeFrame> framesByColumn = new HashMap<>();
     private int columnCount;
     private int sharedCount;
 
@@ -30,59 +30,48 @@ public final class ColumnAllocator {
 
     /** Returns a new column for values of {@code source}. */
     public ColumnReference createColumn(Expression source) {
-        ColumnReference column = createColumn(source.type());
-        zonelessIds.set(column.index(), isZoneless(source));
+        return createChoiceColumn(List.of(source));
+    }
+
+    /** Returns a new column for values of any of {@code sources}, which have the same type. */
+    public ColumnReference createChoiceColumn(List<Expression> sources) {
+        ColumnReference column = createColumn(sources.getFirst().type());
+        if (Casts.isTemporal(column.type())) {
+            findFrame(sources).ifPresent(frame -> framesByColumn.put(column, frame));
+        }
         return column;
     }
 
     /** Returns a new column for each index of {@code rows}, which have the same types. */
     public List<ColumnReference> createUnionColumns(List<List<Expression>> rows) {
-        List<ColumnReference> columns = createColumns(rows.getFirst());
-        for (int index = 0; index < columns.size(); index++) {
-            ColumnReference column = columns.get(index);
-            int columnIndex = index;
-            zonelessIds.set(
-                    column.index(),
-                    column.type().kind() == TypeKind.TIMESTAMP
-                            && rows.stream()
-                                    .map(row -> row.get(columnIndex))
-                                    .allMatch(time -> Calls.isNull(time) || isZoneless(time)));
-        }
-        return columns;
+        return IntStream.range(0, rows.getFirst().size())
+                .mapToObj(index -> createChoiceColumn(Lists.transform(rows, row -> row.get(index))))
+                .toList();
     }
 
-    /** Records that {@code time} was written with a zone, so that it is an instant even if it is midnight in UTC. */
-    public void recordInstant(Constant time) {
-        instants.add(time);
+    /** Returns the frame of a value that is computed from the times among {@code sources}, unless all those are NULL. */
+    public Optional<TimeFrame> findFrame(List<Expression> sources) {
+        return sources.stream()
+                .filter(source -> Casts.isTemporal(source.type()) && !Calls.isNull(source))
+                .map(this::getFrame)
+                .reduce(TimeFrame::combineFrames);
     }
 
-    public void forgetInstants() {
-        instants.clear();
-    }
-
-    /** Returns whether {@code time} is a DATE, or a TIMESTAMP that is computed from whole days and so stands for no instant. */
-    public boolean isZoneless(Expression time) {
-        if (time.type().kind() != TypeKind.TIMESTAMP) {
-            return time.type().kind() == TypeKind.DATE;
-        }
+    /** Returns the frame of a DATE or TIMESTAMP. The date of an instant is that in UTC. */
+    public TimeFrame getFrame(Expression time) {
+        boolean isDate = time.type().kind() == TypeKind.DATE;
+        TimeFrame defaultFrame = isDate ? TimeFrame.LOCAL : TimeFrame.INSTANT;
         return switch (time) {
-            case ColumnReference column -> zonelessIds.get(column.index());
-            case Constant constant ->
-                constant.value() instanceof Instant instant
-                        && instant.equals(instant.truncatedTo(ChronoUnit.DAYS))
-                        && !instants.contains(constant);
-            case Call call
-            when call.function() == ScalarFunction.DATE_TRUNC
-                    && isWholeDays(call.arguments().getLast()) -> true;
+            case ColumnReference column -> framesByColumn.getOrDefault(column, defaultFrame);
+            case Constant _ -> defaultFrame;
+            case Call call when call.function() == ScalarFunction.TAG_TIME -> TimeFrame.readTag(call);
             case Call call -> {
-                List<Expression> sources = call.arguments().stream()
-                        .filter(argument -> argument.type().kind() == TypeKind.DATE
-                                || (argument.type().kind() == TypeKind.TIMESTAMP && !Calls.isNull(argument)))
-                        .toList();
-                boolean readsDate = sources.stream()
-                        .anyMatch(source -> source.type().kind() == TypeKind.DATE || !(source instanceof Constant));
-                yield (readsDate || Calls.isChoice(call.function()))
-                        && sources.stream().allMatch(this::isZoneless);
+                TimeFrame frame = findFrame(call.arguments()).orElse(defaultFrame);
+                yield isDate
+                                || (call.function() == ScalarFunction.DATE_TRUNC
+                                        && isWholeDays(call.arguments().getLast()))
+                        ? new TimeFrame(TimeFrame.Kind.LOCAL, frame.clientZone())
+                        : frame;
             }
         };
     }
