@@ -118,6 +118,22 @@ public abstract class ObjectStoreContract {
     }
 
     @Test
+    void rangeHasEtagOfItsObject() {
+        for (int sizeBytes : new int[] {100, 200}) {
+            getStore().put("replaced", ByteBuffer.wrap(createBytes(sizeBytes))).join();
+            assertThat(getStore()
+                            .getRangeWithEtag("replaced", 5, 10, byte[]::new)
+                            .join()
+                            .etag())
+                    .isEqualTo(getStore()
+                            .getAttributes("replaced")
+                            .join()
+                            .orElseThrow()
+                            .etag());
+        }
+    }
+
+    @Test
     void appliesConditions() {
         String firstEtag = findOnlyWinner("condition", 1, body -> getStore().putIfAbsent("condition", body));
         assertThat(getStore().putIfAbsent("condition", encodeText("2")).join()).isEmpty();

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ final class AttemptStore {
     private final Supplier<ObjectStore> store;
     private final AttemptLease lease;
     private final BufferPool buffers;
+    private final Map<String, DataFileReads> readsByFileName = new ConcurrentHashMap<>();
     private final AtomicLong completedRequestCount = new AtomicLong();
     private final AtomicLong readBytes = new AtomicLong();
     private final AtomicLong writtenBytes = new AtomicLong();
@@ -59,10 +61,9 @@ final class AttemptStore {
 
     CompletableFuture<byte[]> readRange(FileMetadata file, long offset, int length) {
         lease.checkValid();
+        DataFileReads reads = readsByFileName.computeIfAbsent(file.getName(), _ -> new DataFileReads(file));
         Request<byte[]> read = createRequest(
-                () -> DataFileReads.readRange(store.get(), file, offset, length, buffers::acquireBuffer),
-                readBytes,
-                length);
+                () -> reads.readRange(store.get(), offset, length, buffers::acquireBuffer), readBytes, length);
         synchronized (this) {
             queuedReads.addLast(read);
         }

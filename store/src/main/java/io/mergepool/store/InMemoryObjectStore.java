@@ -1,5 +1,6 @@
 package io.mergepool.store;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -12,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 
 /** A deterministic bucket for tests and the simulation. Every returned future is already complete. */
 public final class InMemoryObjectStore implements ObjectStore {
@@ -56,6 +58,14 @@ public final class InMemoryObjectStore implements ObjectStore {
                             .formatted(key, offset, length, object.body().length)));
         }
         return completedFuture(Arrays.copyOfRange(object.body(), (int) offset, (int) offset + length));
+    }
+
+    @Override
+    public synchronized CompletableFuture<ObjectRange> getRangeWithEtag(
+            String key, long offset, int length, IntFunction<byte[]> allocator) {
+        return getRange(key, offset, length)
+                .thenApply(data ->
+                        new ObjectRange(data, requireNonNull(objects.get(key)).etag()));
     }
 
     @Override

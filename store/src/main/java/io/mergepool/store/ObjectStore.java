@@ -16,6 +16,10 @@ public interface ObjectStore {
     @SuppressWarnings("ArrayRecordComponent") // Callers parse the body in place and never compare records.
     record StoredObject(byte[] body, String etag) {}
 
+    /** @param etag of the object that the bytes are from */
+    @SuppressWarnings("ArrayRecordComponent") // As for StoredObject.
+    record ObjectRange(byte[] data, String etag) {}
+
     record ObjectSummary(String key, long sizeBytes) {}
 
     /**
@@ -81,6 +85,15 @@ public interface ObjectStore {
      */
     default CompletableFuture<byte[]> getRange(String key, long offset, int length, IntFunction<byte[]> allocator) {
         return getRange(key, offset, length);
+    }
+
+    /** Like {@link #getRange(String, long, int, IntFunction)}, for at least one byte. By default it reads the ETag after the range. */
+    default CompletableFuture<ObjectRange> getRangeWithEtag(
+            String key, long offset, int length, IntFunction<byte[]> allocator) {
+        return getRange(key, offset, length, allocator)
+                .thenCompose(data -> getAttributes(key)
+                        .thenApply(attributes -> new ObjectRange(
+                                data, attributes.map(ObjectAttributes::etag).orElse(""))));
     }
 
     CompletableFuture<Optional<ObjectAttributes>> getAttributes(String key);

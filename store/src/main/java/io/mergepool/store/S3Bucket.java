@@ -157,7 +157,6 @@ final class S3Bucket implements ObjectStore, AutoCloseable {
     }
 
     @Override
-    @SuppressWarnings("ByteBufferBackingArray") // The buffer wraps the allocator's array from its start.
     public CompletableFuture<byte[]> getRange(String key, long offset, int length, IntFunction<byte[]> allocator) {
         if (offset < 0 || length < 0) {
             return CompletableFuture.failedFuture(createRangeError(key, offset, length));
@@ -172,16 +171,29 @@ final class S3Bucket implements ObjectStore, AutoCloseable {
                 return new byte[0];
             });
         }
+        return submitRangeRead(key, offset, length, allocator, ObjectRange::data);
+    }
+
+    @Override
+    public CompletableFuture<ObjectRange> getRangeWithEtag(
+            String key, long offset, int length, IntFunction<byte[]> allocator) {
+        return submitRangeRead(key, offset, length, allocator, Function.identity());
+    }
+
+    @SuppressWarnings("ByteBufferBackingArray") // The buffer wraps the allocator's array from its start.
+    private <T> CompletableFuture<T> submitRangeRead(
+            String key, long offset, int length, IntFunction<byte[]> allocator, Function<ObjectRange, T> converter) {
         return rangePool.submit(() -> {
-            ByteBuffer bytes = readObject(
+            S3ObjectClient.RangeResponse response = readObject(
                             "get@" + offset, key, client -> client.getRange(key, offset, length, allocator))
                     .orElseThrow(() -> createNotFoundError(key));
+            ByteBuffer bytes = response.bytes();
             readBytes.increment(bytes.limit());
             // S3 truncates a range that ends after the object.
             if (bytes.limit() != length) {
                 throw createRangeError(key, offset, length);
             }
-            return bytes.array();
+            return converter.apply(new ObjectRange(bytes.array(), response.etag()));
         });
     }
 

@@ -82,11 +82,19 @@ final class S3ObjectClient {
         });
     }
 
-    /** Returns fewer than {@code length} bytes if the object ends within the range. */
-    ByteBuffer getRange(String key, long offset, int length, IntFunction<byte[]> allocator) {
+    /** @param bytes fewer than requested if the object ends within the range */
+    record RangeResponse(ByteBuffer bytes, String etag) {}
+
+    RangeResponse getRange(String key, long offset, int length, IntFunction<byte[]> allocator) {
         Map<String, String> range = Map.of("Range", new RangeHeader(offset, offset + length - 1).toString());
         return sendRequest(
-                SdkHttpMethod.GET, key, range, null, (response, input) -> readBody(response, input, allocator));
+                SdkHttpMethod.GET,
+                key,
+                range,
+                null,
+                (response, input) -> new RangeResponse(
+                        readBody(response, input, allocator),
+                        response.firstMatchingHeader("ETag").orElse("")));
     }
 
     /** Reads the object if it has no whole-object CRC32C, as after a restore with a tool that stores another checksum. */

@@ -156,6 +156,12 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<ObjectRange> getRangeWithEtag(
+            String key, long offset, int length, IntFunction<byte[]> allocator) {
+        return sendRead(() -> bucket.getRangeWithEtag(key, offset, length, allocator), length);
+    }
+
+    @Override
     public CompletableFuture<Optional<ObjectAttributes>> getAttributes(String key) {
         return sendRead(() -> bucket.getAttributes(key), 0);
     }

@@ -288,6 +288,10 @@ public final class BaseFileWriter {
         FileAssembler assembler = new FileAssembler(formatVersion, layout, rowGroups, keyIndexPages, keyIndexSalt);
         ByteBuffer data = assembler.assembleFile(
                 columnWriters.stream().map(ColumnWriter::getDataPages).toList(), keyIndexBytes, checksum, buffers);
+        // A reader takes this field as proof that the key index has a salt.
+        if (saltSeed.isPresent()) {
+            metadata.setMetadataChecksum(assembler.getMetadataChecksum());
+        }
         FileMetadata finishedMetadata = metadata.setName(name)
                 .setSizeBytes(data.limit())
                 .setPageKeyBytes(pageKeyBytes)
@@ -300,7 +304,6 @@ public final class BaseFileWriter {
                         .sum())
                 .setColumnCount(layout.sequenceColumnIndex())
                 .setKeyIndexOffset(assembler.getKeyIndexOffset())
-                .setMetadataChecksum(assembler.getMetadataChecksum())
                 .setChecksum((int) checksum.getValue())
                 .build();
         columnWriters.forEach(writer -> writer.getDataPages().clear());

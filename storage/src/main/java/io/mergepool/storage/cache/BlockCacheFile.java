@@ -6,6 +6,7 @@ import static io.mergepool.storage.cache.BlockFile.BLOCK_SHIFT;
 import io.mergepool.format.RangeBatch;
 import io.mergepool.format.encoding.Bytes;
 import io.mergepool.protocol.FileMetadata;
+import io.mergepool.store.DataFileReads;
 import java.lang.invoke.VarHandle;
 import java.util.List;
 import java.util.NavigableMap;
@@ -26,6 +27,7 @@ final class BlockCacheFile implements CachedFile {
     private static final int MIN_DISK_PREFETCH_BYTES = 33;
 
     final FileMetadata metadata;
+    final DataFileReads reads;
     final BlockTable table;
 
     /** The block count if the file has no key index. */
@@ -51,6 +53,7 @@ final class BlockCacheFile implements CachedFile {
 
     BlockCacheFile(FileMetadata metadata, BlockTable table, BlockWriter writer, BlockFetcher fetcher) {
         this.metadata = metadata;
+        this.reads = new DataFileReads(metadata);
         this.table = table;
         this.firstIndexBlock = metadata.getKeyIndexOffset() == 0
                 ? table.getBlockCount()

@@ -5,7 +5,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.FileMetadata;
-import io.mergepool.store.DataFileReads;
 import io.mergepool.store.ObjectStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -191,9 +190,9 @@ final class BlockFetcher {
     private void startDownload(Purpose purpose, BlockDownload download) {
         long offset = BlockFile.getOffset(download.firstBlock);
         // Readers wait for the download, so an exception that the store throws must complete it too.
-        var _ = CompletableFuture.completedFuture(download.file.metadata)
-                .thenCompose(file -> DataFileReads.readRange(
-                        store, file, offset, download.length, purpose.isFill ? this::acquireBuffer : byte[]::new))
+        var _ = CompletableFuture.completedFuture(download.file.reads)
+                .thenCompose(reads -> reads.readRange(
+                        store, offset, download.length, purpose.isFill ? this::acquireBuffer : byte[]::new))
                 .exceptionallyCompose(error -> {
                     if (MergepoolException.hasCode(error, ErrorCode.NOT_FOUND) && !download.file.isClosed) {
                         failedReadCount.incrementAndGet();

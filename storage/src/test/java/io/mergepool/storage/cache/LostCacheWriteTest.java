@@ -97,6 +97,7 @@ final class LostCacheWriteTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void refusesStoredObjectOfAnotherFile(boolean hasMetadataChecksum) {
+        saltSeed = OptionalInt.of(1);
         FileMetadata otherFile = storeFile("other", FIRST_KEY + (1L << 40), true);
         FileMetadata.Builder file = storeFile("own", FIRST_KEY, true).toBuilder();
         bucket.put(
@@ -121,9 +122,23 @@ final class LostCacheWriteTest {
     }
 
     @Test
-    @ExpectedFailure("Nothing in a range of an unsalted key index names its file")
     void readsNoKeyIndexOfAnotherStoredFileOfFormatVersion3() {
         assertReplacedObjectFails();
+    }
+
+    @Test
+    void readsFileOfFormatVersion3ThatIsStoredAgain() {
+        FileMetadata file = storeFile("own", FIRST_KEY, true);
+        try (BlockCache cache = new BlockCache(bucket, directory, 1L << 30, Long.MAX_VALUE);
+                ShardTable table = ShardTable.open(SCHEMA, List.of(file), cache)) {
+            String firstEtag = bucket.getAttributes("own").join().orElseThrow().etag();
+            storeFile("own", FIRST_KEY, true);
+            assertThat(bucket.getAttributes("own").join().orElseThrow().etag()).isNotEqualTo(firstEtag);
+            cache.invalidateFile(file);
+            table.publish(table.prepare(createRows(FIRST_KEY, IntStream.range(0, 3))), ROW_COUNT + 1);
+
+            assertThat(table.getLiveRowCount()).isEqualTo(ROW_COUNT);
+        }
     }
 
     private void assertReplacedObjectFails() {
