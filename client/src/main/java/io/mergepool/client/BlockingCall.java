@@ -30,6 +30,7 @@ final class BlockingCall<Q, R> implements AutoCloseable {
         }
     }
 
+    private final NodeChannel channel;
     private final NodeConnection connection;
     private final ClientCall<Q, R> call;
     private final Duration responseTimeout;
@@ -39,15 +40,16 @@ final class BlockingCall<Q, R> implements AutoCloseable {
     private @Nullable Event<R> finalEvent;
     private int unreplacedResponseCount;
 
-    private BlockingCall(NodeConnection connection, ClientCall<Q, R> call, Duration responseTimeout) {
-        this.connection = connection;
+    private BlockingCall(NodeChannel channel, ClientCall<Q, R> call, Duration responseTimeout) {
+        this.channel = channel;
+        this.connection = channel.connection;
         this.call = call;
         this.responseTimeout = responseTimeout;
     }
 
     /** Starts a call and sends all of its requests. */
     static <Q, R> BlockingCall<Q, R> start(
-            NodeConnection connection,
+            NodeChannel channel,
             MethodDescriptor<Q, R> method,
             Metadata headers,
             List<Q> requests,
@@ -55,7 +57,7 @@ final class BlockingCall<Q, R> implements AutoCloseable {
         long requestBytes = requests.stream()
                 .mapToLong(request -> ((MessageLite) request).getSerializedSize())
                 .sum();
-        BlockingCall<Q, R> blockingCall = open(connection, method, headers, requestBytes, responseTimeout);
+        BlockingCall<Q, R> blockingCall = open(channel, method, headers, requestBytes, responseTimeout);
         requests.forEach(blockingCall::sendRequest);
         blockingCall.endRequests();
         return blockingCall;
@@ -63,20 +65,19 @@ final class BlockingCall<Q, R> implements AutoCloseable {
 
     /** Starts a call for {@link #exchangeMessage} or {@link #streamRequests}. */
     static <Q, R> BlockingCall<Q, R> open(
-            NodeConnection connection, MethodDescriptor<Q, R> method, Metadata headers, Duration responseTimeout) {
-        return open(connection, method, headers, 0, responseTimeout);
+            NodeChannel channel, MethodDescriptor<Q, R> method, Metadata headers, Duration responseTimeout) {
+        return open(channel, method, headers, 0, responseTimeout);
     }
 
     private static <Q, R> BlockingCall<Q, R> open(
-            NodeConnection connection,
+            NodeChannel channel,
             MethodDescriptor<Q, R> method,
             Metadata headers,
             long requestBytes,
             Duration responseTimeout) {
-        ClientCall<Q, R> call =
-                connection.getChannel().newCall(method, connection.getActivity().createCallOptions());
-        BlockingCall<Q, R> blockingCall = new BlockingCall<>(connection, call, responseTimeout);
-        connection.getActivity().recordRequestStart(requestBytes);
+        ClientCall<Q, R> call = channel.createCall(method);
+        BlockingCall<Q, R> blockingCall = new BlockingCall<>(channel, call, responseTimeout);
+        channel.connection.getActivity().recordRequestStart(requestBytes);
         call.start(blockingCall.new QueueingListener(requestBytes), headers);
         call.request(PREFETCH_COUNT);
         return blockingCall;
@@ -201,7 +202,7 @@ final class BlockingCall<Q, R> implements AutoCloseable {
                 if (System.nanoTime() - startNanos > responseTimeout.toNanos()) {
                     return abortCall("sent no response within responseTimeout=" + responseTimeout);
                 }
-                connection.requestProbe();
+                connection.requestProbe(channel);
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();

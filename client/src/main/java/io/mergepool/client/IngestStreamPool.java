@@ -5,7 +5,6 @@ import com.google.common.cache.CacheBuilder;
 import io.grpc.Context;
 import io.mergepool.common.BearerTokens;
 import io.mergepool.common.ErrorCode;
-import io.mergepool.common.IngestStreams;
 import io.mergepool.common.MergepoolException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -18,7 +17,7 @@ import org.apache.arrow.vector.types.pojo.Schema;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The open ingest streams of one connection, which save a call for each small batch of a busy table. A stream carries one request
+ * The open ingest streams of one channel, which save a call for each small batch of a busy table. A stream carries one request
  * at a time, so cancelling it or receiving an error affects no other request. Thread-safe.
  */
 final class IngestStreamPool {
@@ -32,23 +31,21 @@ final class IngestStreamPool {
 
     private record Destination(String token, String tableName, Schema schema, Duration responseTimeout) {}
 
-    private final NodeConnection connection;
+    private final NodeChannel channel;
     /** Each deque is guarded by itself, and has the most recently used stream first. */
     private final Cache<Destination, Deque<Stream>> idleStreams = CacheBuilder.newBuilder()
             .maximumSize(MAX_DESTINATION_COUNT)
             .expireAfterAccess(MAX_BUSY_INTERVAL)
             .build();
 
-    IngestStreamPool(NodeConnection connection) {
-        this.connection = connection;
+    IngestStreamPool(NodeChannel channel) {
+        this.channel = channel;
     }
 
-    /** Returns true when {@code request} is committed, or false at once if it should have a call of its own. */
+    /** Returns true when the small {@code request} is committed, or false at once if it should have a call of its own. */
     boolean trySendRequest(IngestRequest request, String token, long attemptNumber, Duration responseTimeout) {
         // A call belongs to the gRPC context in which it starts, and so to that context's deadline and cancellation.
-        if (!connection.supportsIngestStreams()
-                || !Context.current().equals(Context.ROOT)
-                || request.batch().getSerializedSize() > IngestStreams.MAX_SMALL_MESSAGE_BYTES) {
+        if (!channel.connection.supportsIngestStreams() || !Context.current().equals(Context.ROOT)) {
             return false;
         }
         Destination destination = new Destination(token, request.tableName(), request.schema(), responseTimeout);
@@ -85,7 +82,7 @@ final class IngestStreamPool {
         Stream(Destination destination, Flight.FlightData command, Deque<Stream> pool) {
             this.pool = pool;
             this.call = BlockingCall.open(
-                    connection,
+                    channel,
                     FlightServiceGrpc.getDoPutMethod(),
                     BearerTokens.createHeaders(destination.token),
                     destination.responseTimeout);
@@ -99,7 +96,7 @@ final class IngestStreamPool {
             if (call.exchangeMessage(batch) == null) {
                 throw new MergepoolException(
                         ErrorCode.UNAVAILABLE,
-                        "Server " + connection.getAddress() + " ended an ingest stream without a result");
+                        "Server " + channel.connection.getAddress() + " ended an ingest stream without a result");
             }
             synchronized (pool) {
                 if (isExpired) {

@@ -1,13 +1,10 @@
 package io.mergepool.client;
 
-import io.grpc.CallOptions;
-import io.grpc.ClientStreamTracer;
-import io.grpc.Metadata;
 import io.mergepool.common.GrpcServers;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The traffic on one connection. On a slow link, a probe and its answer wait behind that traffic. Thread-safe. */
+/** The uploads to one server. On a slow link, a probe and its answer wait behind that traffic. Thread-safe. */
 final class LinkActivity {
     /** 1 Mbit/s, which applies until a request shows a higher rate. */
     private static final long MIN_UPLOAD_BYTES_PER_SECOND = 125_000;
@@ -16,26 +13,6 @@ final class LinkActivity {
 
     private final AtomicLong pendingRequestBytes = new AtomicLong();
     private final AtomicLong uploadBytesPerSecond = new AtomicLong(MIN_UPLOAD_BYTES_PER_SECOND);
-    private volatile long lastReceiptNanos = System.nanoTime();
-
-    /** Returns the options of a call whose received bytes count as activity, also within an incomplete message. */
-    CallOptions createCallOptions() {
-        return CallOptions.DEFAULT.withStreamTracerFactory(new ClientStreamTracer.Factory() {
-            @Override
-            public ClientStreamTracer newClientStreamTracer(ClientStreamTracer.StreamInfo info, Metadata headers) {
-                return new ClientStreamTracer() {
-                    @Override
-                    public void inboundWireSize(long sizeBytes) {
-                        lastReceiptNanos = System.nanoTime();
-                    }
-                };
-            }
-        });
-    }
-
-    boolean hasReceivedSince(long startNanos) {
-        return lastReceiptNanos - startNanos > 0;
-    }
 
     void recordRequestStart(long sizeBytes) {
         pendingRequestBytes.addAndGet(sizeBytes);

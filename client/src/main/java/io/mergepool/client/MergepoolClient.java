@@ -10,6 +10,7 @@ import io.grpc.MethodDescriptor;
 import io.mergepool.common.BearerTokens;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.Identifiers;
+import io.mergepool.common.IngestStreams;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.ProducerPool;
 import io.mergepool.common.RepeatSearches;
@@ -154,7 +155,11 @@ public final class MergepoolClient implements AutoCloseable {
             headers.put(BATCH_NUMBER_HEADER, Long.toString(batchNumber));
             return new QueryResult(
                     BlockingCall.start(
-                            connection, FlightServiceGrpc.getDoGetMethod(), headers, List.of(ticket), responseTimeout),
+                            connection.getMainChannel(),
+                            FlightServiceGrpc.getDoGetMethod(),
+                            headers,
+                            List.of(ticket),
+                            responseTimeout),
                     getAllocator());
         });
     }
@@ -319,7 +324,10 @@ public final class MergepoolClient implements AutoCloseable {
                 Iterables.transform(batches, batch -> FlightMessages.createBatchMessage(schema, batch)));
         return retries.runRequest(() -> mayWrite, connection -> {
             try (BlockingCall<Flight.FlightData, Flight.PutResult> call = BlockingCall.open(
-                    connection, FlightServiceGrpc.getDoPutMethod(), createAttemptHeaders(), responseTimeout)) {
+                    connection.getMainChannel(),
+                    FlightServiceGrpc.getDoPutMethod(),
+                    createAttemptHeaders(),
+                    responseTimeout)) {
                 return requireNonNull(call.streamRequests(messages.iterator()));
             }
         });
@@ -332,17 +340,30 @@ public final class MergepoolClient implements AutoCloseable {
 
     void sendIngest(IngestRequest request) {
         retries.runRequest(() -> true, connection -> {
-            if (!connection.getIngestStreams().trySendRequest(request, token, createAttemptNumber(), responseTimeout)) {
-                BlockingCall.start(
-                                connection,
-                                BUFFERED_PUT_METHOD,
-                                createAttemptHeaders(),
-                                request.createCallMessages(),
-                                responseTimeout)
-                        .readLastResponse();
+            if (request.batch().getSerializedSize() > IngestStreams.MAX_SMALL_MESSAGE_BYTES) {
+                sendIngestCall(connection.getMainChannel(), request);
+                return true;
             }
-            return true;
+            NodeChannel channel = connection.acquireIngestChannel();
+            try {
+                if (!channel.ingestStreams.trySendRequest(request, token, createAttemptNumber(), responseTimeout)) {
+                    sendIngestCall(channel, request);
+                }
+                return true;
+            } finally {
+                channel.ingestCount.decrementAndGet();
+            }
         });
+    }
+
+    private void sendIngestCall(NodeChannel channel, IngestRequest request) {
+        BlockingCall.start(
+                        channel,
+                        BUFFERED_PUT_METHOD,
+                        createAttemptHeaders(),
+                        request.createCallMessages(),
+                        responseTimeout)
+                .readLastResponse();
     }
 
     /** Requests a merge of the rows acknowledged so far, without waiting for it. */
@@ -407,7 +428,8 @@ public final class MergepoolClient implements AutoCloseable {
 
     private <Q, R> BlockingCall<Q, R> startCall(
             NodeConnection connection, MethodDescriptor<Q, R> method, List<Q> requests) {
-        return BlockingCall.start(connection, method, BearerTokens.createHeaders(token), requests, responseTimeout);
+        return BlockingCall.start(
+                connection.getMainChannel(), method, BearerTokens.createHeaders(token), requests, responseTimeout);
     }
 
     @Override

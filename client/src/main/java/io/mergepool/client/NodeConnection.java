@@ -10,11 +10,14 @@ import io.grpc.protobuf.ProtoUtils;
 import io.mergepool.common.IngestStreams;
 import io.mergepool.protocol.Empty;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * The channel to one server, and whether that server responds. A paused or partitioned process keeps its connection
+ * The channels to one server, and whether that server responds. A paused or partitioned process keeps its connection
  * open, so a probe tells it from a server that is busy with a long request. Thread-safe.
  */
 final class NodeConnection {
@@ -42,10 +45,23 @@ final class NodeConnection {
             .setFullMethodName("mergepool.Liveness/Probe")
             .build();
 
+    /**
+     * A node decodes each small ingest on the thread of its connection, which one busy client would saturate. So concurrent
+     * ingests use further channels, and other requests do not wait behind them. See journal/node-cpu.md.
+     */
+    static final int CHANNEL_COUNT = 4;
+
+    /** A client with at most this many concurrent ingests opens only one connection. */
+    static final int MAX_MAIN_CHANNEL_INGEST_COUNT = 2;
+    /** A further channel is filled up to this count before the next is used, because requests that share one share wake-ups. */
+    static final int TARGET_CHANNEL_INGEST_COUNT = 12;
+
     private final String address;
-    private final ManagedChannel channel;
+    /** The main channel, and then those for ingests only. */
+    private final List<NodeChannel> channels;
+
     private final LinkActivity activity = new LinkActivity();
-    private final IngestStreamPool ingestStreams = new IngestStreamPool(this);
+
     private final AtomicBoolean isProbeRunning = new AtomicBoolean();
     private volatile long lastProbeEndNanos = System.nanoTime() - PROBE_INTERVAL.toNanos();
     private volatile long failedProbeCount;
@@ -55,26 +71,51 @@ final class NodeConnection {
     private volatile long lastRefusalNanos = System.nanoTime() - SLOW_START_DURATION.toNanos();
     private volatile int timeoutDoublingCount;
     private volatile long lastSlowProbeNanos;
+    /** The server counts as responsive again once this channel answers. */
+    private volatile NodeChannel lastProbedChannel;
 
-    NodeConnection(String address, ManagedChannel channel) {
+    NodeConnection(String address, List<ManagedChannel> transports) {
         this.address = address;
-        this.channel = channel;
+        this.channels = transports.stream()
+                .map(transport -> new NodeChannel(this, transport))
+                .toList();
+        this.lastProbedChannel = channels.getFirst();
     }
 
     String getAddress() {
         return address;
     }
 
-    ManagedChannel getChannel() {
+    NodeChannel getMainChannel() {
+        return channels.getFirst();
+    }
+
+    /** Returns the channel for a small ingest. The caller decrements its ingestCount when the attempt has ended. */
+    synchronized NodeChannel acquireIngestChannel() {
+        NodeChannel channel = getMainChannel();
+        if (channel.ingestCount.get() >= MAX_MAIN_CHANNEL_INGEST_COUNT) {
+            List<NodeChannel> ingestChannels = channels.subList(1, channels.size());
+            // A node assigns consecutive connections to different threads, so all connect at once.
+            ingestChannels.forEach(other -> other.transport.getState(/* requestConnection= */ true));
+            channel = Collections.min(
+                    ingestChannels,
+                    Comparator.comparingInt(
+                            other -> Math.max(TARGET_CHANNEL_INGEST_COUNT - 1, other.ingestCount.get())));
+        }
+        channel.ingestCount.incrementAndGet();
         return channel;
+    }
+
+    boolean isClosed() {
+        return getMainChannel().transport.isShutdown();
+    }
+
+    void close() {
+        channels.forEach(channel -> channel.transport.shutdownNow());
     }
 
     LinkActivity getActivity() {
         return activity;
-    }
-
-    IngestStreamPool getIngestStreams() {
-        return ingestStreams;
     }
 
     /** Returns whether the server has announced that since its connection last failed. Release 0.3.0 does not. */
@@ -116,19 +157,24 @@ final class NodeConnection {
         }
     }
 
-    /** Starts a probe in the background, unless one is running or has just ended. */
     void requestProbe() {
+        requestProbe(lastProbedChannel);
+    }
+
+    /** Starts a probe on {@code channel} in the background, unless one of any channel is running or has just ended. */
+    void requestProbe(NodeChannel channel) {
         if (System.nanoTime() - lastProbeEndNanos < PROBE_INTERVAL.toNanos()
                 || !isProbeRunning.compareAndSet(false, true)) {
             return;
         }
-        channel.resetConnectBackoff();
+        lastProbedChannel = channel;
+        channels.forEach(other -> other.transport.resetConnectBackoff());
         if (System.nanoTime() - lastSlowProbeNanos > TIMEOUT_RESET_INTERVAL.toNanos()) {
             timeoutDoublingCount = 0;
         }
         Duration timeout = hasResponded ? PROBE_TIMEOUT.multipliedBy(1L << timeoutDoublingCount) : FIRST_PROBE_TIMEOUT;
         long startNanos = System.nanoTime();
-        ClientCall<Empty, Empty> call = channel.newCall(
+        ClientCall<Empty, Empty> call = channel.transport.newCall(
                 PROBE_METHOD,
                 CallOptions.DEFAULT.withDeadlineAfter(
                         timeout.plus(activity.estimateUploadDelay()).toMillis(), TimeUnit.MILLISECONDS));
@@ -136,16 +182,16 @@ final class NodeConnection {
                 new ClientCall.Listener<>() {
                     @Override
                     public void onClose(Status status, Metadata trailers) {
-                        finishProbe(status.getCode(), startNanos);
+                        finishProbe(channel, status.getCode(), startNanos);
                     }
                 },
                 new Metadata());
         call.halfClose();
     }
 
-    private synchronized void finishProbe(Status.Code code, long startNanos) {
+    private synchronized void finishProbe(NodeChannel channel, Status.Code code, long startNanos) {
         boolean isSilent = code == Status.Code.DEADLINE_EXCEEDED
-                && !activity.hasReceivedSince(startNanos + PROBE_TIMEOUT.toNanos() / 2);
+                && !channel.hasReceivedSince(startNanos + PROBE_TIMEOUT.toNanos() / 2);
         isResponsive = !isSilent && code != Status.Code.UNAVAILABLE;
         if (isResponsive) {
             hasResponded = true;

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One connection per server, selected round-robin among those that respond. Thread-safe. */
@@ -28,7 +29,11 @@ final class NodeConnections implements AutoCloseable {
         this.connections = addresses.stream()
                 .map(address -> new NodeConnection(
                         address,
-                        channels.createBuilder(address).directExecutor().build()))
+                        Stream.generate(() -> channels.createBuilder(address)
+                                        .directExecutor()
+                                        .build())
+                                .limit(NodeConnection.CHANNEL_COUNT)
+                                .toList()))
                 .toList();
     }
 
@@ -83,6 +88,6 @@ final class NodeConnections implements AutoCloseable {
 
     @Override
     public void close() {
-        connections.forEach(connection -> connection.getChannel().shutdownNow());
+        connections.forEach(NodeConnection::close);
     }
 }

@@ -49,7 +49,7 @@ record Retries(NodeConnections connections, Duration timeout, RetryListener list
                                     .formatted(error.getCode(), error.getMessage()),
                             error);
                 }
-                if (!error.getCode().isRetriable() || connection.getChannel().isShutdown()) {
+                if (!error.getCode().isRetriable() || connection.isClosed()) {
                     throw error;
                 }
                 if (error.getCode() == ErrorCode.UNAVAILABLE) {
