@@ -18,6 +18,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Random;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -126,6 +127,29 @@ class TextCompressionTest {
 
         assertThat(readTexts(merged)).isEqualTo(texts);
         assertThat(merged.length).isLessThan(texts.size() * 32 * 2 / 3);
+    }
+
+    @Test
+    void uuidKeysAreHuffmanCoded() {
+        TableSchema schema =
+                new TableSchema(List.of(new Column("id", ColumnType.VARCHAR, false)), List.of(0), OptionalInt.empty());
+        List<String> keys = IntStream.range(0, 20_000)
+                .mapToObj(_ -> new UUID(random.nextLong(), random.nextLong()).toString())
+                .sorted()
+                .toList();
+        RowBatchBuilder rows = new RowBatchBuilder(schema.getColumnTypes());
+        keys.forEach(rows::appendUpsert);
+
+        EncodedFile file = BaseFiles.write(
+                "base",
+                schema,
+                rows.build(),
+                LongStream.rangeClosed(1, keys.size()).toArray());
+
+        assertThat(file.metadata().getKeyIndexOffset()).isBetween(keys.size() * 16L, keys.size() * 20L);
+        assertThat(RowBatches.toObjects(BaseFiles.read(file.data(), schema).rows(), schema.getColumnTypes()))
+                .extracting(List::getFirst)
+                .isEqualTo(keys);
     }
 
     @Test

@@ -4,7 +4,7 @@ import io.mergepool.format.encoding.ByteOutput;
 import io.mergepool.format.parquet.PageCompressor.Mode;
 
 /**
- * Compresses the pages of one column as far as is worth the CPU time. Compressible byte strings outside the key get Huffman coding. Match
+ * Compresses the pages of one column as far as is worth the CPU time. Compressible byte strings get Huffman coding. Match
  * finding costs several times as much, so it applies only while a periodic trial shows a large further gain.
  */
 final class CompressionPolicy {
@@ -17,7 +17,7 @@ final class CompressionPolicy {
     /** Match finding must reduce a page to this fraction of its size without it. */
     private static final double MAX_MATCHING_SIZE_RATIO = 0.55;
 
-    /** Keys are read far more often than other columns: for every update, lookup and install. */
+    /** The pages of a numeric key are read by every lookup and range scan, which take a text key from the key index. */
     private static final double MAX_KEY_MATCHING_SIZE_RATIO = 0.33;
 
     /** Match finding goes without Huffman coding if the page then grows by at most this factor. */
@@ -52,7 +52,7 @@ final class CompressionPolicy {
         output.setSize(0);
         if (pageCount++ % TRIAL_INTERVAL_PAGES == 0 || hadStrings != (stringsLength > 0)) {
             hadStrings = stringsLength > 0;
-            mode = runTrial(start, start + Math.min(end - start, MAX_TRIAL_BYTES), stringsLength > 0 && !isKey);
+            mode = runTrial(start, start + Math.min(end - start, MAX_TRIAL_BYTES), stringsLength > 0);
             output.setSize(0);
         }
         if (mode == Mode.STORE) {
@@ -82,7 +82,8 @@ final class CompressionPolicy {
     private Mode runTrial(int start, int end, boolean canUseHuffman) {
         int matchedBytes = writeFrame(start, end, Mode.LEVEL_1);
         int otherBytes = canUseHuffman ? writeFrame(start, end, Mode.HUFFMAN) : end - start;
-        if (matchedBytes < otherBytes * (isKey ? MAX_KEY_MATCHING_SIZE_RATIO : MAX_MATCHING_SIZE_RATIO)) {
+        if (matchedBytes
+                < otherBytes * (isKey && !canUseHuffman ? MAX_KEY_MATCHING_SIZE_RATIO : MAX_MATCHING_SIZE_RATIO)) {
             return writeFrame(start, end, Mode.MATCHES_ONLY) <= matchedBytes * MAX_MATCHES_ONLY_SIZE_RATIO
                     ? Mode.MATCHES_ONLY
                     : Mode.LEVEL_1;
