@@ -1,6 +1,7 @@
 package io.mergepool.format.batch;
 
 import com.google.common.base.Preconditions;
+import com.google.common.collect.Lists;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.EncodedFile;
@@ -32,6 +33,12 @@ public record DeltaFile(long firstSequence, List<RowBatch> blocks) {
     private static final int HEADER_BYTES = 12;
     private static final int MAX_BLOCK_ROW_COUNT = 16_384;
     private static final int TARGET_BLOCK_BYTES = 4 << 20;
+
+    /** A column takes about 7 bytes besides its values, so a smaller block shrinks by a tenth or more when it is combined. */
+    private static final int MAX_SMALL_BLOCK_BYTES_PER_COLUMN = 64;
+
+    private static final int MAX_COMBINED_BLOCK_COUNT = 512;
+    private static final int MAX_COMBINED_DECODED_BYTES = 1 << 20;
 
     /** Encodes {@code batches}, which hold at least one row in all. Consecutive small batches share a block. */
     public static EncodedFile write(String name, TableSchema schema, List<RowBatch> batches, long firstSequence) {
@@ -104,6 +111,50 @@ public record DeltaFile(long firstSequence, List<RowBatch> blocks) {
                         .putAllRowCountsByColumnCount(rowCountsByColumnCount)
                         .setChecksum(Bytes.computeCrc32c(data, 0, data.length))
                         .build());
+    }
+
+    /**
+     * Returns the rows of {@code blocks} in the same order, with consecutive blocks encoded as one where they average only a few rows.
+     * A write to a table of many shards leaves such blocks. See journal/store-bytes.md.
+     *
+     * @param columnCount that of the table
+     */
+    public static List<byte[]> combineSmallBlocks(List<byte[]> blocks, int columnCount) {
+        List<byte[]> result = new ArrayList<>();
+        for (List<byte[]> part : Lists.partition(blocks, MAX_COMBINED_BLOCK_COUNT)) {
+            if (sumLengths(part) > (long) MAX_SMALL_BLOCK_BYTES_PER_COLUMN * columnCount * part.size()) {
+                result.addAll(part);
+                continue;
+            }
+            List<EncodedBatch> batches = part.stream()
+                    .map(block -> new EncodedBatch(block, 0, block.length))
+                    .toList();
+            int start = 0;
+            for (List<EncodedBatch> group : BatchCodec.groupBySize(batches, MAX_COMBINED_DECODED_BYTES)) {
+                result.addAll(combineGroup(group, part.subList(start, start + group.size())));
+                start += group.size();
+            }
+        }
+        return result;
+    }
+
+    /** Returns {@code encodings}, which are those of {@code group}, unless one block is smaller. It must not add to the backlog either. */
+    private static List<byte[]> combineGroup(List<EncodedBatch> group, List<byte[]> encodings) {
+        if (group.size() == 1) {
+            return encodings;
+        }
+        byte[] block = BatchCodec.encode(EncodedBatch.decodeAll(group));
+        return block.length < sumLengths(encodings)
+                        && new EncodedBatch(block, 0, block.length).getExpandedBytes()
+                                <= group.stream()
+                                        .mapToLong(EncodedBatch::getExpandedBytes)
+                                        .sum()
+                ? List.of(block)
+                : encodings;
+    }
+
+    private static long sumLengths(List<byte[]> blocks) {
+        return blocks.stream().mapToLong(block -> block.length).sum();
     }
 
     /** Returns the sum of {@link EncodedBatch#getExpandedBytes} over a file's blocks, or its size if that is not stored. */

@@ -88,8 +88,11 @@ public final class ShardFlusher {
             Manifest manifest,
             Supplier<List<byte[]>> encodedBatches,
             BooleanSupplier isNeeded) {
-        return context.continueOnLoop(context.computeInBackground(
-                        () -> DeltaFile.writeEncoded(name, encodedBatches.get(), manifest.getFlushedSequence() + 1)))
+        return context.continueOnLoop(context.computeInBackground(() -> DeltaFile.writeEncoded(
+                        name,
+                        DeltaFile.combineSmallBlocks(
+                                encodedBatches.get(), manifest.getSchema().getColumnsCount()),
+                        manifest.getFlushedSequence() + 1)))
                 .thenCompose(file -> context.store
                         .putWhileNeeded(name, ByteBuffer.wrap(file.data()), isNeeded)
                         .thenApply(_ -> file.metadata()));
