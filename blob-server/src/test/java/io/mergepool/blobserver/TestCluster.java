@@ -223,7 +223,7 @@ final class TestCluster implements AutoCloseable {
     void waitForRaftFiles(int index, ObjectStore store, Predicate<Stream<String>> condition) {
         File[] groups = getDataDirectory(index).resolve("raft").toFile().listFiles(File::isDirectory);
         waitUntil("the Raft files are as expected", () -> {
-            store.getAttributes("any").join();
+            store.list("any").join();
             return condition.test(Stream.of("current", "sm")
                     .flatMap(name -> Stream.of(new File(groups[0], name).list())));
         });

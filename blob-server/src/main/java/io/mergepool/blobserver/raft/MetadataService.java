@@ -60,7 +60,7 @@ public final class MetadataService implements Closeable {
         this.index = index;
         this.peers = peers;
         this.volumeMarker = volumeMarker;
-        this.batcher = new RequestBatcher(raft, index, config.timing().uploadTimeout(), registry);
+        this.batcher = new RequestBatcher(raft, index, config, registry);
         this.leaderTimeout = config.timing().electionTimeout().multipliedBy(2);
         Gauge.builder("mergepool.blob.objects", index::getObjectCount).register(registry);
         Gauge.builder("mergepool.blob.stored.bytes", index::getStoredBytes).register(registry);

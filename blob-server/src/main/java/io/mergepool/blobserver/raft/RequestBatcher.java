@@ -3,6 +3,7 @@ package io.mergepool.blobserver.raft;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Throwables;
+import io.mergepool.blobserver.BlobServerConfig;
 import io.mergepool.blobserver.S3Error;
 import io.mergepool.blobserver.Threads;
 import io.mergepool.protocol.blob.CommandBatch;
@@ -11,10 +12,11 @@ import io.mergepool.protocol.blob.MetadataResponse;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -23,12 +25,15 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the leader's metadata requests, one batch at a time. Each batch is one log entry, which holds its writes and may
  * be empty. Its reads are answered once that entry is applied, which proves that the index holds every write that was
  * acknowledged before they arrived. Ratis's own linearizable reads would not prove it: they skip the heartbeat round
  * while the commit index is unchanged, so a deposed leader still answers.
+ *
+ * <p>A single server cannot be deposed. It answers a lookup at once, unless the key is in an entry that is not yet durable.
  *
  * <p>The batches have their own thread, because Ratis completes futures while it holds locks that a submission waits for. Thread-safe.
  */
@@ -54,6 +59,7 @@ final class RequestBatcher implements AutoCloseable {
 
     private final RaftMember raft;
     private final ObjectIndex index;
+    private final boolean isSingleServer;
     private final long uploadTimeoutMillis;
     private final Counter entryCounter;
     private final BlockingQueue<PendingRequest> queue = new LinkedBlockingQueue<>(MAX_QUEUED_REQUEST_COUNT);
@@ -63,10 +69,14 @@ final class RequestBatcher implements AutoCloseable {
     /** Until this time, a batch without a creation waits for one. */
     private long deadlineNanos = lastEntryNanos;
 
-    RequestBatcher(RaftMember raft, ObjectIndex index, Duration uploadTimeout, MeterRegistry registry) {
+    /** The keys that the entry in flight changes, or null while the outcome of an earlier entry is unknown. Guarded by this. */
+    private @Nullable Set<String> pendingKeys;
+
+    RequestBatcher(RaftMember raft, ObjectIndex index, BlobServerConfig config, MeterRegistry registry) {
+        this.isSingleServer = config.getServerNames().size() == 1;
         this.raft = raft;
         this.index = index;
-        this.uploadTimeoutMillis = uploadTimeout.toMillis();
+        this.uploadTimeoutMillis = config.timing().uploadTimeout().toMillis();
         this.entryCounter = registry.counter("mergepool.blob.raft.entries");
         executor.execute(this::runBatches);
     }
@@ -76,6 +86,13 @@ final class RequestBatcher implements AutoCloseable {
     }
 
     CompletableFuture<MetadataResponse> submitRequest(MetadataRequest request) {
+        if (request.hasLookupKey()) {
+            synchronized (this) {
+                if (pendingKeys != null && !pendingKeys.contains(request.getLookupKey())) {
+                    return completedFuture(index.executeQuery(request));
+                }
+            }
+        }
         PendingRequest pending = new PendingRequest(request, new CompletableFuture<>(), System.nanoTime());
         return queue.offer(pending)
                 ? pending.response()
@@ -122,9 +139,12 @@ final class RequestBatcher implements AutoCloseable {
     private void runBatch(List<PendingRequest> batch) throws InterruptedException {
         Iterator<MetadataResponse> writeResponses;
         try {
-            writeResponses =
-                    raft.commitBatch(createEntry(batch)).getResponsesList().iterator();
+            CommandBatch entry = createEntry(batch);
+            addPendingKeys(entry);
+            writeResponses = raft.commitBatch(entry).getResponsesList().iterator();
+            setPendingKeys(isSingleServer ? new HashSet<>() : null);
         } catch (IOException | ExecutionException | TimeoutException | RuntimeException error) {
+            setPendingKeys(null);
             S3Error failure = S3Error.createUnavailable(
                     "The leader could not confirm the request: " + Throwables.getRootCause(error));
             batch.forEach(pending -> pending.response().completeExceptionally(failure));
@@ -134,6 +154,21 @@ final class RequestBatcher implements AutoCloseable {
             pending.response()
                     .complete(
                             isRead(pending.request()) ? index.executeQuery(pending.request()) : writeResponses.next());
+        }
+    }
+
+    private synchronized void setPendingKeys(@Nullable Set<String> keys) {
+        pendingKeys = keys;
+    }
+
+    private synchronized void addPendingKeys(CommandBatch entry) {
+        if (pendingKeys != null) {
+            for (MetadataRequest command : entry.getCommandsList()) {
+                pendingKeys.addAll(
+                        command.hasPut()
+                                ? List.of(command.getPut().getObject().getKey())
+                                : command.getDelete().getKeysList());
+            }
         }
     }
 
