@@ -34,6 +34,8 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [Shortening a storage node's failure and return](node-failover.md)
 - [Retries of store requests](store-retries.md)
 - [A takeover reserve that follows the load](takeover-reserve.md)
+- [A short lease for busy nodes, and a takeover without the replay's wait](short-lease.md)
+- [Moving a busy shard without stopping its queries](shard-handover.md)
 
 ## Storage and files
 

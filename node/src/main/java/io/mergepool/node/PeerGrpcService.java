@@ -15,9 +15,11 @@ import io.mergepool.node.rpc.ResponseStream;
 import io.mergepool.node.rpc.ShardErrors;
 import io.mergepool.protocol.CatalogReference;
 import io.mergepool.protocol.Empty;
+import io.mergepool.protocol.HandoverRequest;
 import io.mergepool.protocol.JobControl;
 import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.PeerServiceGrpc;
+import io.mergepool.protocol.ProbeResponse;
 import io.mergepool.protocol.SenderLease;
 import io.mergepool.protocol.ShardBacklogSizes;
 import io.mergepool.protocol.ShardId;
@@ -105,8 +107,12 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
     }
 
     @Override
-    public void probe(Empty request, StreamObserver<Empty> observer) {
-        Futures.respondNow(observer, () -> request);
+    public void probe(Empty request, StreamObserver<ProbeResponse> observer) {
+        Futures.respondNow(
+                observer,
+                () -> ProbeResponse.newBuilder()
+                        .setHasShortLease(membership.hasShortLease())
+                        .build());
     }
 
     @Override
@@ -148,6 +154,16 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
                 () -> senderFence
                         .admitSender(sender)
                         .thenComposeAsync(_ -> membership.drainNode(), executor)
+                        .thenApply(_ -> Empty.getDefaultInstance()));
+    }
+
+    @Override
+    public void handOverShard(HandoverRequest request, StreamObserver<Empty> observer) {
+        Futures.respondLater(
+                observer,
+                () -> senderFence
+                        .admitSender(request.getSenderLease())
+                        .thenCompose(_ -> host.handOverShard(request.getShard()))
                         .thenApply(_ -> Empty.getDefaultInstance()));
     }
 

@@ -329,7 +329,7 @@ final class StorageNode implements Incarnation {
         rowClusterer.start();
         Futures.awaitResult(host.start(), STARTUP_TIMEOUT, "create the node lease in the object store");
         Futures.awaitResult(warmUp, STARTUP_TIMEOUT, "load the SQL planner");
-        catalog.enableLookups(host::isLeaseValid);
+        catalog.enableLookups(host::isLeaseRenewed);
         membership.joinGroup(isDrained);
         catalogReconciler.startPasses(controlLoop, backgroundThreads);
         jobQueue.setDeploymentId(

@@ -10,6 +10,7 @@ import io.grpc.stub.StreamObserver;
 import io.mergepool.node.rpc.PeerIdentity;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.PeerServiceGrpc;
+import io.mergepool.protocol.ProbeResponse;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
@@ -27,8 +28,8 @@ class DeferredPeerCallTest {
                 .directExecutor()
                 .addService(new PeerServiceGrpc.PeerServiceImplBase() {
                     @Override
-                    public void probe(Empty request, StreamObserver<Empty> responses) {
-                        responses.onNext(request);
+                    public void probe(Empty request, StreamObserver<ProbeResponse> responses) {
+                        responses.onNext(ProbeResponse.getDefaultInstance());
                         responses.onCompleted();
                     }
                 })
@@ -42,20 +43,20 @@ class DeferredPeerCallTest {
                 .build();
         try {
             sendProbe(channel, "known").get(60, TimeUnit.SECONDS);
-            Future<Empty> response = sendProbe(channel, "new");
+            Future<ProbeResponse> response = sendProbe(channel, "new");
             // The connection keeps the order of the calls, so the deferred one's message has arrived after this.
             sendProbe(channel, "known").get(60, TimeUnit.SECONDS);
 
             lookup.complete(true);
 
-            assertThat(response.get(60, TimeUnit.SECONDS)).isEqualTo(Empty.getDefaultInstance());
+            assertThat(response.get(60, TimeUnit.SECONDS)).isEqualTo(ProbeResponse.getDefaultInstance());
         } finally {
             channel.shutdownNow();
             server.shutdownNow();
         }
     }
 
-    private static Future<Empty> sendProbe(ManagedChannel channel, String senderId) {
+    private static Future<ProbeResponse> sendProbe(ManagedChannel channel, String senderId) {
         return PeerServiceGrpc.newFutureStub(channel)
                 .withInterceptors(
                         new PeerIdentity(senderId, _ -> new CompletableFuture<>()).createClientInterceptor("recipient"))

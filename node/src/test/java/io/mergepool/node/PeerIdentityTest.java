@@ -10,6 +10,7 @@ import io.mergepool.common.TlsSettings;
 import io.mergepool.node.rpc.PeerIdentity;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.PeerServiceGrpc;
+import io.mergepool.protocol.ProbeResponse;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
@@ -77,12 +78,12 @@ class PeerIdentityTest {
         String leasePrefix = BucketLayout.getLeasePrefix("default");
         String nodeId = original.store.list(leasePrefix).join().getFirst().key().substring(leasePrefix.length());
 
-        assertThat(sendProbe(nodeId, nodeId)).isEqualTo(Empty.getDefaultInstance());
+        assertThat(sendProbe(nodeId, nodeId)).isEqualTo(ProbeResponse.getDefaultInstance());
         assertThatThrownBy(() -> sendProbe(nodeId, "a-0")).hasMessageContainingAll("UNAVAILABLE", "now belongs to");
         assertThatThrownBy(() -> sendProbe("b-0", nodeId)).hasMessageContainingAll("UNAVAILABLE", "has no lease");
     }
 
-    private Empty sendProbe(String senderId, String recipientId) {
+    private ProbeResponse sendProbe(String senderId, String recipientId) {
         ManagedChannel channel = new GrpcChannels(TlsSettings.DISABLED, original.secrets.clusterSecret())
                 .createBuilder(node.getAddress())
                 .intercept(

@@ -62,11 +62,31 @@ public interface ShardHost {
      *
      * @param isStopped whether the node's process appears to have ended or paused. The lease is then revoked as soon as it has
      *     expired, before the silence timeout. A wrong value costs availability, never safety
+     * @return whether the lease is revoked
      */
-    CompletableFuture<Void> checkLease(String nodeId, boolean isStopped);
+    CompletableFuture<Boolean> checkLease(String nodeId, boolean isStopped);
 
-    /** Reads the files of another node's shard, which shortens an acquisition in the next seconds. Writes nothing. */
-    CompletableFuture<Void> prefetchShard(ShardId shard);
+    /** Returns whether a read has found the lease of {@code nodeId} revoked, which is final. */
+    boolean isRevoked(String nodeId);
+
+    /** Selects {@link ShardHostConfiguration#SHORT_LEASE} or the configured timing for this node's lease. */
+    void setShortLease(boolean isShort);
+
+    /**
+     * Lets another node claim {@code shard}, which this node keeps readable until {@link #releaseShard}, for at most a few seconds. It
+     * may do nothing instead, and the next owner then waits for the release.
+     */
+    CompletableFuture<Void> handOverShard(ShardId shard);
+
+    /** Returns the owned shards and those that are being handed over. */
+    Set<ShardId> getReadableShards();
+
+    /**
+     * Opens and caches the current files of another node's shard, which shortens an acquisition in the next seconds. Writes nothing.
+     *
+     * @param resolvesVisibility whether to compute the bitmaps in the background, which a handover makes unnecessary
+     */
+    CompletableFuture<Void> prefetchShard(ShardId shard, boolean resolvesVisibility);
 
     /** Stores in this node's lease whether it is draining. It is advice to placement and moves no shard. */
     CompletableFuture<Void> setDraining(boolean isDraining);

@@ -38,6 +38,10 @@ public record ShardHostConfiguration(
     public static final LeaseConfiguration DEFAULT_LEASE = new LeaseConfiguration(
             Duration.ofSeconds(1), Duration.ofMillis(2400), Duration.ofSeconds(5), Duration.ofMillis(200));
 
+    /** For a node whose shards could not accept writes for the duration of {@link #DEFAULT_LEASE}. It costs three more PUTs a second. */
+    public static final LeaseConfiguration SHORT_LEASE = new LeaseConfiguration(
+            Duration.ofMillis(250), Duration.ofMillis(750), DEFAULT_LEASE.silenceTimeout(), DEFAULT_LEASE.margin());
+
     public ShardHostConfiguration {
         Names.checkName("group", groupName);
         Names.checkName("node", nodeName);

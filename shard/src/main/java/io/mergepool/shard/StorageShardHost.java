@@ -79,7 +79,7 @@ public final class StorageShardHost implements ShardHost {
         this.bulkCommits = new BulkCommits(context, this::callAsync, shards.log);
 
         status = createStatus();
-        context.metrics.registerGauges(this::getStatus, this::isLeaseValid);
+        context.metrics.registerGauges(this::getStatus, this::isLeaseRenewed);
         var _ = context.termination.thenAccept(isFenced -> {
             shards.lease.getLease().abandon();
             context.loop.execute(() -> finishTermination(isFenced));
@@ -213,8 +213,20 @@ public final class StorageShardHost implements ShardHost {
     }
 
     @Override
-    public CompletableFuture<Void> checkLease(String nodeId, boolean isStopped) {
-        return callAsync(() -> shards.membership.checkLease(nodeId, isStopped).thenAccept(_ -> {}));
+    public CompletableFuture<Boolean> checkLease(String nodeId, boolean isStopped) {
+        return callAsync(() -> shards.membership.checkLease(nodeId, isStopped).thenApply(Optional::isEmpty));
+    }
+
+    @Override
+    public boolean isRevoked(String nodeId) {
+        return shards.membership.isRevoked(nodeId);
+    }
+
+    @Override
+    public void setShortLease(boolean isShort) {
+        context.executeOnLoop(() -> shards.lease
+                .getLease()
+                .changeTiming(isShort ? ShardHostConfiguration.SHORT_LEASE : context.configuration.lease()));
     }
 
     /** Returns whether {@code nodeId} has a lease, revoked or not, in this group. Only an unknown id takes a store request. */
@@ -225,8 +237,18 @@ public final class StorageShardHost implements ShardHost {
     }
 
     @Override
-    public CompletableFuture<Void> prefetchShard(ShardId shard) {
-        return callAsync(() -> shards.prefetchShard(shard));
+    public CompletableFuture<Void> handOverShard(ShardId shard) {
+        return callAsync(() -> shards.handOverShard(shard));
+    }
+
+    @Override
+    public Set<ShardId> getReadableShards() {
+        return shards.getReadableShardIds();
+    }
+
+    @Override
+    public CompletableFuture<Void> prefetchShard(ShardId shard, boolean resolvesVisibility) {
+        return callAsync(() -> shards.prefetchShard(shard, resolvesVisibility));
     }
 
     @Override
@@ -396,6 +418,11 @@ public final class StorageShardHost implements ShardHost {
     /** Returns whether this node may answer reads now. */
     public boolean isLeaseValid() {
         return shards.lease.getLease().isValid();
+    }
+
+    /** See {@link io.mergepool.shard.ownership.NodeLease#isRenewed}. */
+    public boolean isLeaseRenewed() {
+        return shards.lease.isRenewed();
     }
 
     /** Recomputes a shard's visibility bitmaps on the calling thread, and throws IllegalStateException if they differ. */

@@ -54,6 +54,7 @@ final class FaultInjector {
     private static final long MAX_FAULT_MILLIS = 20_000;
     private static final Duration SUSPICION_INTERVAL = Duration.ofMillis(200);
     private static final int MAX_SUSPICION_COUNT = 150;
+    private static final int SUSPICIONS_PER_LEASE_TIMING = 20;
 
     private final SimulatedCluster cluster;
     private final Simulator simulator;
@@ -308,6 +309,11 @@ final class FaultInjector {
     private void suspectNodes(SimulatedNode node, ShardId shard, int remainingCount) {
         node.process.schedule(SUSPICION_INTERVAL, () -> {
             if (node.isRunning() && !isStopped && remainingCount > 0) {
+                // The timing of every lease changes each few seconds.
+                cluster.getNodes().stream()
+                        .filter(SimulatedNode::isRunning)
+                        .forEach(other ->
+                                other.host.setShortLease(remainingCount / SUSPICIONS_PER_LEASE_TIMING % 2 == 1));
                 node.suspectOtherNodes(shard);
                 suspectNodes(node, shard, remainingCount - 1);
             }

@@ -79,7 +79,13 @@ final class Placement {
                 && node.host.getLiveNodes().stream()
                         .anyMatch(member -> member.nodeName().equals(preferredName) && !member.isDraining());
         if (isAssignedElsewhere) {
-            return isOwned ? node.host.releaseShard(shard.id) : CompletableFuture.completedFuture(null);
+            if (!isOwned) {
+                return CompletableFuture.completedFuture(null);
+            }
+            // A joining node requests a handover, and a leaving one releases its shards.
+            return cluster.simulator.drawBoolean(0.5)
+                    ? node.host.handOverShard(shard.id)
+                    : node.host.releaseShard(shard.id);
         }
         if (!isOwned) {
             return node.acquireShard(shard.id);

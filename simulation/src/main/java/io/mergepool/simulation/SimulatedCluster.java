@@ -182,6 +182,14 @@ final class SimulatedCluster {
                 .toList();
     }
 
+    /** Returns the claimants and the nodes that are handing {@code shard} over. */
+    List<SimulatedNode> findReaders(ShardId shard) {
+        return getNodes().stream()
+                .filter(node ->
+                        node.isRunning() && node.host.getReadableShards().contains(shard))
+                .toList();
+    }
+
     void setDefectSource(Supplier<SimulatedExecutor.Defect> source) {
         defectSource = source;
     }

@@ -211,7 +211,7 @@ final class SimulatedNode {
         if (!fileCache.hasOpenFile(BucketLayout.getFilePrefix(shard))
                 && !host.getOwnedShards().contains(shard)) {
             prefetchedShards.add(shard);
-            var _ = host.prefetchShard(shard);
+            var _ = host.prefetchShard(shard, true);
         }
         for (NodeMember member : host.getLiveNodes()) {
             if (!member.nodeId().equals(host.getNodeId())) {

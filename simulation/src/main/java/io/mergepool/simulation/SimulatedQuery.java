@@ -48,7 +48,7 @@ final class SimulatedQuery {
     CompletableFuture<Map<ShardId, Map<Long, Row>>> readShards(List<ShardId> shards) {
         Map<SimulatedNode, List<ShardId>> shardsByOwner = new LinkedHashMap<>();
         for (ShardId shard : shards) {
-            List<SimulatedNode> claimants = cluster.findClaimants(shard);
+            List<SimulatedNode> claimants = cluster.findReaders(shard);
             if (claimants.isEmpty()) {
                 return CompletableFuture.failedFuture(
                         new MergepoolException(ErrorCode.NOT_OWNER, "A shard has no owner"));

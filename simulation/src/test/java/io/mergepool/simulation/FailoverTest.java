@@ -4,6 +4,9 @@ import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.common.SafetyRule;
+import io.mergepool.simulation.SimulatedBucket.Fault;
+import io.mergepool.simulation.SimulatedBucket.Operation;
+import io.mergepool.storage.ShardRead;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.testsupport.DetectsRemoval;
 import java.lang.ref.WeakReference;
@@ -22,7 +25,7 @@ class FailoverTest {
 
     private void prefetchShard() {
         successor.suspectOtherNodes(SHARD);
-        simulator.waitForResult(successor.host.prefetchShard(SHARD));
+        simulator.waitForResult(successor.host.prefetchShard(SHARD, true));
     }
 
     private void waitForRevocation(boolean isStopped) {
@@ -50,6 +53,40 @@ class FailoverTest {
         assertThat(Duration.ofNanos(simulator.loop.getNanoTime() - startNanos).toMillis())
                 .isBetween(minMillis, maxMillis);
         assertThat(script.owner.host.isLeaseValid()).isFalse();
+    }
+
+    private void shortenLease() {
+        script.owner.host.setShortLease(true);
+        // The owner's calls to its leader have promised the longer timeout.
+        simulator.advanceTime(Duration.ofSeconds(3));
+    }
+
+    @Test
+    void revokesShortLeaseOfStoppedHolderAfterAboutOneSecond() {
+        script.upsertRows(1, 1);
+        shortenLease();
+        script.owner.process.pause(false);
+        long startNanos = simulator.loop.getNanoTime();
+
+        waitForRevocation(true);
+
+        assertThat(Duration.ofNanos(simulator.loop.getNanoTime() - startNanos).toMillis())
+                .isBetween(700L, 1300L);
+        assertThat(script.owner.host.isLeaseValid()).isFalse();
+    }
+
+    @Test
+    void answersQueriesWhileOnlyTheShortLeaseIsOverdue() {
+        script.upsertRows(1, 1);
+        shortenLease();
+        script.cluster.bucket.setFaultScript(request ->
+                request.operation() == Operation.PUT && request.key().endsWith(ownerId) ? Fault.HOLD : Fault.NONE);
+        simulator.advanceTime(Duration.ofMillis(1500));
+        assertThat(script.owner.host.isLeaseValid()).isFalse();
+
+        try (ShardRead read = script.owner.host.beginRead(List.of(SHARD))) {
+            assertThat(simulator.waitForResult(read.acquireLatestSnapshots())).hasSize(1);
+        }
     }
 
     @Test

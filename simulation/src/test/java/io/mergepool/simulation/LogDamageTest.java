@@ -844,16 +844,22 @@ class LogDamageTest {
         script.acquireOnNewNode("second");
         script.upsertRows(1, 1);
         simulator.advanceTime(Duration.ofMillis(300));
+        script.owner.process.pause(false);
+        // Only a new term lacks the sections that the owner has fetched.
+        long term = readRecord().getTerm();
+        leader.host.setIsolated(true);
+        leader.host.setIsolated(false);
+        script.waitUntil(() -> readRecord().getSegmentsList().getLast().getTerm() > term);
         bucket.setFaultScript(
                 request -> request.operation() == Operation.GET && request.key().startsWith(SLOT_PREFIX)
                         ? Fault.HOLD
                         : Fault.NONE);
-        script.owner.process.pause(false);
         script.waitUntil(() -> bucket.getHeldRequestCount() > 0);
         script.owner.process.resume();
         simulator.advanceTime(ScriptedCluster.COLLECTION_DURATION);
         StreamRecord record = readRecord();
-        assertThat(bucket.listKeys(SLOT_PREFIX)).hasSize(1);
+        // The first term's fence stays.
+        assertThat(bucket.listKeys(SLOT_PREFIX)).hasSize(2);
 
         bucket.releaseHeldRequests();
         simulator.advanceTime(Duration.ofSeconds(5));

@@ -49,6 +49,9 @@ public final class Lease {
     private final List<CompletableFuture<Void>> unsentUpdates = new ArrayList<>();
     private LeaseConfiguration configuration;
     private volatile @Nullable Renewal lastRenewal;
+    /** The latest result of {@link #promiseExpiryNanos}. Guarded by this. */
+    private long promisedExpiryNanos;
+
     private long lastLatencyNanos;
     /** The shorter of the last two latencies, so that a single stall extends no timeout. */
     private long sustainedLatencyNanos;
@@ -79,6 +82,7 @@ public final class Lease {
         this.observer = new LeaseObserver(store, loop, key, configuration);
         this.record = holder.toBuilder();
         this.lossHandler = lossHandler;
+        this.promisedExpiryNanos = loop.getNanoTime();
     }
 
     /** Waits until the object is absent, revoked or expired, takes it, and then renews it. Call it once. */
@@ -125,12 +129,26 @@ public final class Lease {
         return renewal != null && renewal.sendTime().isWithin(loop, renewal.timeout());
     }
 
-    /** Returns a time on the monotonic clock until which the lease stays valid, unless the machine is suspended. Thread-safe. */
-    public OptionalLong findExpiryNanos() {
+    /** Returns whether the lease is valid, or would be with a timeout of {@code minTimeout}. Thread-safe. */
+    public boolean isRenewedWithin(Duration minTimeout) {
         Renewal renewal = lastRenewal;
-        return renewal == null
-                ? OptionalLong.empty()
-                : OptionalLong.of(renewal.sendTime().computeExpiryNanos(loop, renewal.timeout()));
+        return renewal != null && renewal.sendTime().isWithin(loop, Comparators.max(renewal.timeout(), minTimeout));
+    }
+
+    /**
+     * Returns a time on the monotonic clock before which no observer revokes the lease, unless the machine is suspended. The timeouts of
+     * later renewals cover that time too. Thread-safe.
+     */
+    public synchronized OptionalLong promiseExpiryNanos() {
+        Renewal renewal = lastRenewal;
+        if (renewal == null) {
+            return OptionalLong.empty();
+        }
+        long expiryNanos = renewal.sendTime().computeExpiryNanos(loop, renewal.timeout());
+        if (expiryNanos - promisedExpiryNanos > 0) {
+            promisedExpiryNanos = expiryNanos;
+        }
+        return OptionalLong.of(expiryNanos);
     }
 
     /** Returns whether the lease is held, but invalid because its renewal is late. */
@@ -226,14 +244,7 @@ public final class Lease {
         }
         isWriting = true;
         hasUnsentTiming = false;
-        Duration timeout = computeTimeout();
-        Renewal previous = lastRenewal;
-        if (previous != null
-                && timeout.compareTo(previous.timeout()) < 0
-                && SafetyRule.SHORTER_TIMEOUT_APPLIES_WHEN_SENT.isEnforced()) {
-            // Observers apply the shorter timeout as soon as the write lands, whenever its response arrives.
-            lastRenewal = new Renewal(previous.sendTime(), timeout);
-        }
+        Duration timeout = selectNextTimeout();
         // The observers' margin covers different clock rates only over the configured timeout.
         Duration extraMargin = SafetyRule.LEASE_MARGIN_GROWS_WITH_TIMEOUT.isEnforced()
                 ? timeout.minus(configuration.timeout()).dividedBy(EXTENSION_PER_MARGIN)
@@ -258,6 +269,21 @@ public final class Lease {
                         updates.forEach(update -> update.completeExceptionally(createEndedError()));
                     }
                 }));
+    }
+
+    /** Returns the timeout of a renewal that is sent now. */
+    private synchronized Duration selectNextTimeout() {
+        Duration timeout = SafetyRule.RENEWAL_COVERS_PROMISED_EXPIRY.isEnforced()
+                ? Comparators.max(computeTimeout(), Duration.ofNanos(promisedExpiryNanos - loop.getNanoTime()))
+                : computeTimeout();
+        Renewal previous = lastRenewal;
+        if (previous != null
+                && timeout.compareTo(previous.timeout()) < 0
+                && SafetyRule.SHORTER_TIMEOUT_APPLIES_WHEN_SENT.isEnforced()) {
+            // Observers apply the shorter timeout as soon as the write lands, whenever its response arrives.
+            lastRenewal = new Renewal(previous.sendTime(), timeout);
+        }
+        return timeout;
     }
 
     private void recordLatency(long startNanos) {

@@ -82,6 +82,24 @@ class LeaseTest {
         assertThat(holder.isValid()).isTrue();
     }
 
+    @DetectsRemoval(SafetyRule.RENEWAL_COVERS_PROMISED_EXPIRY)
+    void shorterTimeoutDoesNotExpireBeforePromisedTime() {
+        Lease holder = acquireLease("holder");
+        long promisedNanos = holder.promiseExpiryNanos().orElseThrow();
+        holder.changeTiming(new LeaseConfiguration(
+                Duration.ofMillis(250), Duration.ofMillis(750), Duration.ofSeconds(5), Duration.ofMillis(500)));
+        loop.advanceTime(Duration.ofMillis(100));
+        holder.abandon();
+        LeaseObserver observer = new LeaseObserver(
+                new RetryingStore(bucket, loop, new SplittableRandom(1)), loop, KEY, LeaseConfiguration.DEFAULT);
+
+        while (loop.getNanoTime() < promisedNanos) {
+            CompletableFuture<Optional<LeaseObserver.Observation>> read = observer.readLease();
+            loop.advanceTime(Duration.ofMillis(100));
+            assertThat(read.join().orElseThrow().isExpired()).isFalse();
+        }
+    }
+
     /** A lease without timeout_millis is from a version whose holders trust a renewal for 5 s. */
     @ParameterizedTest
     @CsvSource({"3000, 3500, 5500", "0, 5500, 5500", "8000, 8500, 8500"})

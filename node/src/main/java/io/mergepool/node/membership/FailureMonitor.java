@@ -15,14 +15,32 @@ import java.util.concurrent.CompletableFuture;
  * the shards that this node would gain. For one thread at a time. See journal/node-failover.md.
  */
 final class FailureMonitor {
+    // Unanswered probes of a member with a short lease. The time to its expiry counts from the first read of its last
+    // renewal.
+    private static final int SUSPECTED_PROBE_COUNT = 2;
+    private static final int PREFETCH_PROBE_COUNT = 4;
+    /** A node that stalls for less than about 0.9 s keeps its shards. */
+    private static final int STOPPED_PROBE_COUNT = 9;
+
     private final Catalog catalog;
     private final Peers peers;
     private final ShardHost host;
     private final LinkMonitor links;
+    private final ShortLeaseProbes probes;
+    private final Runnable revocationListener;
     private CompletableFuture<?> leaseChecks = CompletableFuture.completedFuture(null);
     private String prefetchedNodeId = "";
 
-    FailureMonitor(Catalog catalog, Peers peers, ShardHost host, LinkMonitor links) {
+    /** @param revocationListener runs on any thread when a suspect's lease is found revoked */
+    FailureMonitor(
+            Catalog catalog,
+            Peers peers,
+            ShardHost host,
+            LinkMonitor links,
+            ShortLeaseProbes probes,
+            Runnable revocationListener) {
+        this.probes = probes;
+        this.revocationListener = revocationListener;
         this.links = links;
         this.catalog = catalog;
         this.peers = peers;
@@ -35,22 +53,37 @@ final class FailureMonitor {
                 .filter(node -> !node.nodeId().equals(host.getNodeId()) && isSuspected(node))
                 .toList();
         if (leaseChecks.isDone()) {
-            leaseChecks = Futures.collectResults(suspects.stream()
-                    .map(node -> host.checkLease(node.nodeId(), isStopped(node)))
-                    .toList());
+            leaseChecks = Futures.collectResults(
+                    suspects.stream().map(this::checkLease).toList());
         }
         // Several suspects more likely mean a slow store, which prefetching would load further.
-        if (suspects.size() == 1 && !suspects.getFirst().nodeId().equals(prefetchedNodeId)) {
-            prefetchedNodeId = suspects.getFirst().nodeId();
+        List<NodeMember> failedNodes =
+                suspects.stream().filter(this::appearsFailed).toList();
+        if (failedNodes.size() == 1 && !failedNodes.getFirst().nodeId().equals(prefetchedNodeId)) {
+            prefetchedNodeId = failedNodes.getFirst().nodeId();
             prefetchShards(prefetchedNodeId);
-        } else if (suspects.isEmpty()) {
+        } else if (failedNodes.isEmpty()) {
             prefetchedNodeId = "";
         }
         return !suspects.isEmpty();
     }
 
+    private CompletableFuture<Void> checkLease(NodeMember node) {
+        return host.checkLease(node.nodeId(), isStopped(node)).thenAccept(isRevoked -> {
+            if (isRevoked) {
+                revocationListener.run();
+            }
+        });
+    }
+
     private boolean isSuspected(NodeMember node) {
-        return node.isOverdue() || isStopped(node);
+        return probes.countUnansweredProbes(node.nodeId()) >= SUSPECTED_PROBE_COUNT || appearsFailed(node);
+    }
+
+    private boolean appearsFailed(NodeMember node) {
+        return node.isOverdue()
+                || probes.countUnansweredProbes(node.nodeId()) >= PREFETCH_PROBE_COUNT
+                || isStopped(node);
     }
 
     private boolean isStopped(NodeMember node) {
@@ -60,6 +93,7 @@ final class FailureMonitor {
                 .isPresent();
         return isReplaced
                 || links.isSilent(node.nodeId())
+                || probes.countUnansweredProbes(node.nodeId()) >= STOPPED_PROBE_COUNT
                 || peers.getConnection(node.nodeId(), node.address()).isRefusing();
     }
 
@@ -68,7 +102,7 @@ final class FailureMonitor {
         Membership.removeMembers(next, member -> member.getNodeId().equals(failedNodeId));
         for (ShardId shard :
                 Placement.assignOwnerlessShards(next).get(host.getStatus().getNodeName())) {
-            var _ = host.prefetchShard(shard);
+            var _ = host.prefetchShard(shard, /* resolvesVisibility= */ true);
         }
     }
 }

@@ -45,6 +45,8 @@ public final class Membership implements AutoCloseable {
     private final ShardReconciler reconciler;
     private final ShardBalancer balancer;
     private final ReserveUpdater reserveUpdater;
+    private final ShortLeaseProbes probes;
+    private final ShortLeasePolicy leasePolicy = new ShortLeasePolicy(System.nanoTime());
     private final LinkMonitor linkMonitor;
     private final FailureMonitor failureMonitor;
     private final IsolationDebouncer isolationDebouncer = new IsolationDebouncer();
@@ -57,6 +59,7 @@ public final class Membership implements AutoCloseable {
             Thread.ofPlatform().name("membership").daemon().unstarted(this::runLoop);
     private volatile boolean hasLeft;
     private volatile boolean isReady;
+    private volatile boolean hasShortLease;
     private CompletableFuture<?> removal = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> linkUpdate = CompletableFuture.completedFuture(null);
 
@@ -70,8 +73,9 @@ public final class Membership implements AutoCloseable {
         this.reconciler = new ShardReconciler(catalog, peers, host);
         this.balancer = new ShardBalancer(self, catalog, peers, host, wakeUps::release);
         this.reserveUpdater = new ReserveUpdater(self, peers, host, wakeUps::release);
-        this.linkMonitor = new LinkMonitor(peers::sendProbe);
-        this.failureMonitor = new FailureMonitor(catalog, peers, host, linkMonitor);
+        this.probes = new ShortLeaseProbes(peers::sendProbe, System.nanoTime());
+        this.linkMonitor = new LinkMonitor(probes::sendProbe);
+        this.failureMonitor = new FailureMonitor(catalog, peers, host, linkMonitor, probes, wakeUps::release);
     }
 
     /**
@@ -103,6 +107,10 @@ public final class Membership implements AutoCloseable {
 
     public boolean hasLeftGroup() {
         return hasLeft;
+    }
+
+    public boolean hasShortLease() {
+        return hasShortLease;
     }
 
     /** Returns whether the node has served its share of the shards since it joined, and is not isolated now. */
@@ -162,6 +170,7 @@ public final class Membership implements AutoCloseable {
         while (!Thread.currentThread().isInterrupted()) {
             boolean isReconciled = true;
             boolean hasSuspect = false;
+            long intervalMillis = RECONCILED_INTERVAL_MILLIS;
             try {
                 if (poll.isDone() && System.nanoTime() - nextPollNanos >= 0) {
                     nextPollNanos = System.nanoTime() + CATALOG_POLL_INTERVAL.toNanos();
@@ -172,13 +181,17 @@ public final class Membership implements AutoCloseable {
                     });
                 }
                 boolean isRemoved = updateOwnEntry();
+                updateLeaseTiming();
+                if (probes.sendDueProbes(catalog.getSnapshot().getMessage().getMembersList(), System.nanoTime())) {
+                    intervalMillis = ShortLeaseProbes.MIN_INTERVAL.toMillis();
+                }
                 hasSuspect = failureMonitor.checkNodes();
                 removeDeadMembers();
                 reportBrokenLinks();
                 peers.pruneConnections();
                 // Read first, so that the missing shards include those of every member that this version lacks.
                 GroupCatalog earlierCatalog = catalog.getSnapshot().getMessage();
-                isReconciled = reconciler.reconcileShards();
+                isReconciled = reconciler.reconcileShards(balancer.getIncomingShards());
                 reserveUpdater.updateReserve(
                         earlierCatalog, reconciler.getMissingShards().isEmpty());
                 if (!balancer.takeShards(reconciler.getMissingShards())) {
@@ -194,12 +207,23 @@ public final class Membership implements AutoCloseable {
             }
             try {
                 var _ = wakeUps.tryAcquire(
-                        isReconciled && !hasSuspect ? RECONCILED_INTERVAL_MILLIS : RECONCILING_INTERVAL_MILLIS,
+                        isReconciled && !hasSuspect ? intervalMillis : RECONCILING_INTERVAL_MILLIS,
                         TimeUnit.MILLISECONDS);
                 wakeUps.drainPermits();
             } catch (InterruptedException _) {
                 return;
             }
+        }
+    }
+
+    /** The only member has no successor that could use a short lease. */
+    private void updateLeaseTiming() {
+        boolean isShort = leasePolicy.updateDecision(host.getStatus(), System.nanoTime())
+                && catalog.getSnapshot().getMessage().getMembersCount() > 1;
+        if (isShort != hasShortLease) {
+            LOGGER.info("The timing of the node lease has changed: is_short={}", isShort);
+            hasShortLease = isShort;
+            host.setShortLease(isShort);
         }
     }
 
@@ -227,11 +251,13 @@ public final class Membership implements AutoCloseable {
     private void removeDeadMembers() {
         // A member's lease is older than its entry, so a lease that is missing from a later listing has ended.
         List<GroupMember> members = catalog.getSnapshot().getMessage().getMembersList();
-        if (!removal.isDone() || findDeadMembers(members, host.getLiveNodes()).isEmpty()) {
+        List<GroupMember> missingMembers = findDeadMembers(members, host.getLiveNodes());
+        if (!removal.isDone() || missingMembers.isEmpty()) {
             return;
         }
-        List<GroupMember> deadMembers =
-                findDeadMembers(members, Futures.awaitResult(host.refreshLiveNodes(), "read the node leases"));
+        List<GroupMember> deadMembers = missingMembers.stream().allMatch(member -> host.isRevoked(member.getNodeId()))
+                ? missingMembers
+                : findDeadMembers(members, Futures.awaitResult(host.refreshLiveNodes(), "read the node leases"));
         if (!deadMembers.isEmpty()) {
             deadMembers.forEach(
                     member -> LOGGER.info("Removing a member without a lease: node={}", member.getNodeName()));

@@ -7,6 +7,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.node.catalog.CatalogSnapshot;
 import io.mergepool.protocol.CatalogTable;
@@ -96,6 +97,15 @@ public final class Placement {
         return successorNames;
     }
 
+    /** While shards are moving, the member with the fewest would become the successor of all, and stay that afterwards. */
+    static boolean mayAddSuccessors(GroupCatalog.Builder catalog) {
+        Placement placement = new Placement(catalog);
+        IntSummaryStatistics counts = placement.nodeNames.stream()
+                .mapToInt(placement.totalCounts::count)
+                .summaryStatistics();
+        return counts.getCount() == 0 || counts.getMax() - counts.getMin() <= 1;
+    }
+
     /** Stores {@link #planSuccessors}, which keeps the successors that are stored already. */
     static void addSuccessors(GroupCatalog.Builder catalog, String nodeName) {
         Map<Long, CatalogTable.Builder> tablesById =
@@ -154,9 +164,12 @@ public final class Placement {
 
     /**
      * Gives {@code target} those of {@code shards} that have not moved since the catalog was {@code planned}, and whose
-     * move still improves the balance. So moves cannot form a cycle.
+     * move still improves the balance. So moves cannot form a cycle. Returns the moved shards.
      */
-    static void takeShards(GroupCatalog.Builder catalog, GroupCatalog planned, String target, List<ShardId> shards) {
+    @CanIgnoreReturnValue
+    static List<ShardId> takeShards(
+            GroupCatalog.Builder catalog, GroupCatalog planned, String target, List<ShardId> shards) {
+        List<ShardId> movedShards = new ArrayList<>();
         Map<Long, CatalogTable> plannedTables = Maps.uniqueIndex(planned.getTablesList(), CatalogTable::getTableId);
         Placement placement = new Placement(catalog);
         for (CatalogTable.Builder table : placement.tables) {
@@ -166,10 +179,11 @@ public final class Placement {
                 if (shard.getTableId() == table.getTableId()
                         && table.getNodeNames(shard.getShardIndex()).equals(source)
                         && placement.improvesBalance(table, source, target)) {
-                    var _ = placement.moveShard(table, shard.getShardIndex(), target);
+                    movedShards.add(placement.moveShard(table, shard.getShardIndex(), target));
                 }
             }
         }
+        return movedShards;
     }
 
     private void balanceTable(CatalogTable.Builder table, String target, List<ShardId> movedShards) {

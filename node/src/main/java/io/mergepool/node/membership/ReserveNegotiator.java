@@ -58,7 +58,9 @@ final class ReserveNegotiator {
      */
     Optional<Consumer<GroupCatalog.Builder>> planUpdate(ShardBacklogs backlog, long nowNanos) {
         Map<ShardId, String> successorNames =
-                plannedSuccessorNames.orElseGet(() -> Placement.planSuccessors(catalog, nodeName));
+                plannedSuccessorNames.orElseGet(() -> Placement.mayAddSuccessors(catalog.toBuilder())
+                        ? Placement.planSuccessors(catalog, nodeName)
+                        : reserve.successorNames());
         plannedSuccessorNames = Optional.of(successorNames);
         OptionalInt neededPercent = demand.computeNeededPercent(
                 backlog.groupBySuccessor(successorNames), reserve.exposurePercent(), nowNanos);
@@ -120,7 +122,9 @@ final class ReserveNegotiator {
                 && current.getClaim(nodeName).equals(previous)) {
             ReserveClaims.putClaim(builder, lowered);
             ReserveClaims.putClaim(builder, raiseLimits(new ReserveClaims(builder), lowered));
-            Placement.addSuccessors(builder, nodeName);
+            if (Placement.mayAddSuccessors(builder)) {
+                Placement.addSuccessors(builder, nodeName);
+            }
         }
     }
 }

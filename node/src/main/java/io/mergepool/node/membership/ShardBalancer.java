@@ -6,7 +6,9 @@ import io.mergepool.node.routing.Peers;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.GroupMember;
+import io.mergepool.protocol.HandoverRequest;
 import io.mergepool.protocol.NodeStatus;
+import io.mergepool.protocol.SenderLease;
 import io.mergepool.protocol.ShardBacklogSize;
 import io.mergepool.protocol.ShardBacklogSizes;
 import io.mergepool.protocol.ShardId;
@@ -19,14 +21,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Takes this node's share of the shards from the other members, in steps. A step selects shards whose backlog fits within
- * this node's bound, opens them while their owners still serve them, and only then changes the placement. For one thread
- * at a time.
+ * this node's bound, caches their files, has their owners hand them over, and opens them. The owners answer queries until the step
+ * changes the placement. For one thread at a time.
  */
 final class ShardBalancer {
     private enum Outcome {
@@ -69,7 +73,10 @@ final class ShardBalancer {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardBalancer.class);
     private static final Duration MAX_PAUSE = Duration.ofSeconds(2);
-    private static final int PAUSE_PER_STEP_DURATION = 2;
+    /** A scan waits for each move of its table, so a step takes up to this many shards of its last table. */
+    private static final int MAX_TABLE_STEP_SIZE = 8;
+    /** Nothing is flushed or merged from the handover on, and the claim is followed by a replay of all that. */
+    private static final Duration FINAL_PREFETCH_TIMEOUT = Duration.ofMillis(300);
     /** Neither a shard that its owner cannot open nor a stream of new tables may keep this node from becoming ready. */
     private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(20);
 
@@ -78,6 +85,7 @@ final class ShardBalancer {
     private final Peers peers;
     private final ShardHost host;
     private final Runnable stepListener;
+    private final Set<ShardId> incomingShards = ConcurrentHashMap.newKeySet();
 
     private CatalogSnapshot plannedSnapshot = CatalogSnapshot.EMPTY;
     private List<ShardId> plannedShards = List.of();
@@ -112,12 +120,18 @@ final class ShardBalancer {
         return advanceSteps(missingShards, nowNanos) && (joinDeadlineNanos == null || nowNanos - joinDeadlineNanos < 0);
     }
 
+    /** Returns the shards that the running step may acquire before the placement assigns them to this node. */
+    Set<ShardId> getIncomingShards() {
+        return incomingShards;
+    }
+
     private boolean advanceSteps(Set<ShardId> missingShards, long nowNanos) {
         if (step != null) {
             if (step.isDone()) {
                 // Only the next call's missingShards are sure to include those of this step.
                 lastOutcome = step.join();
                 step = null;
+                incomingShards.clear();
                 awaitedShards = null;
                 stepListener.run();
             }
@@ -160,14 +174,14 @@ final class ShardBalancer {
         return !isBlocked;
     }
 
-    /** The pause after a step is a multiple of its duration, so a busy node takes its share slowly. */
+    /** The pause after a step equals its duration, so a busy node takes its share slowly. */
     private void finishStep(Outcome outcome, long nowNanos) {
         lastOutcome = null;
         if (outcome == Outcome.MOVED) {
             lastProgressNanos = nowNanos;
         }
         isBlocked = outcome == Outcome.NO_CAPACITY;
-        long pauseNanos = PAUSE_PER_STEP_DURATION * (nowNanos - Math.min(stepStartNanos, lastProgressNanos));
+        long pauseNanos = nowNanos - Math.min(stepStartNanos, lastProgressNanos);
         nextStepNanos = nowNanos + (isBlocked ? MAX_PAUSE.toNanos() : Math.min(MAX_PAUSE.toNanos(), pauseNanos));
     }
 
@@ -176,13 +190,56 @@ final class ShardBalancer {
         return selectShards(snapshot, plannedShards)
                 .thenCompose(first -> first.shards().isEmpty()
                         ? CompletableFuture.completedFuture(first.outcome())
-                        : Futures.collectResults(first.shards().stream()
-                                        .map(host::prefetchShard)
-                                        .toList())
+                        : prefetchShards(first.shards())
                                 .thenCompose(_ -> selectShards(snapshot, first.shards()))
-                                .thenCompose(second -> peers.startUpdate((_, builder) -> Placement.takeShards(
-                                                builder, snapshot.getMessage(), self.getNodeName(), second.shards()))
-                                        .thenApply(_ -> second.outcome())));
+                                .thenCompose(second ->
+                                        moveShards(snapshot, second.shards()).thenApply(_ -> second.outcome())));
+    }
+
+    private CompletableFuture<?> prefetchShards(List<ShardId> shards) {
+        return Futures.collectResults(shards.stream()
+                .map(shard -> host.prefetchShard(shard, /* resolvesVisibility= */ false))
+                .toList());
+    }
+
+    /** The claims take about as long as the catalog's update. After any failure of the handover, the placement still moves the shards. */
+    private CompletableFuture<?> moveShards(CatalogSnapshot planned, List<ShardId> selectedShards) {
+        List<ShardId> shards = Placement.takeShards(
+                catalog.getSnapshot().getMessage().toBuilder(),
+                planned.getMessage(),
+                self.getNodeName(),
+                selectedShards);
+        incomingShards.addAll(shards);
+        return Futures.collectResults(shards.stream()
+                        .map(shard -> requestHandover(planned, shard))
+                        .toList())
+                .thenCompose(_ -> prefetchShards(shards)
+                        .thenRun(() -> {})
+                        .completeOnTimeout(null, FINAL_PREFETCH_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS))
+                .thenCompose(_ -> {
+                    shards.forEach(shard -> startAcquisition(planned, shard));
+                    return peers.startUpdate((_, builder) ->
+                            Placement.takeShards(builder, planned.getMessage(), self.getNodeName(), shards));
+                });
+    }
+
+    private CompletableFuture<?> requestHandover(CatalogSnapshot snapshot, ShardId shard) {
+        GroupMember owner =
+                snapshot.findOwner(shard.getTableId(), shard.getShardIndex()).orElseThrow();
+        HandoverRequest request = HandoverRequest.newBuilder()
+                .setShard(shard)
+                .setSenderLease(SenderLease.newBuilder().setNodeId(self.getNodeId()))
+                .build();
+        return Futures.<Empty>startCall(observer -> peers.getConnection(owner.getNodeId(), owner.getAddress())
+                        .createStub(Peers.CALL_TIMEOUT)
+                        .handOverShard(request, observer))
+                .exceptionally(_ -> Empty.getDefaultInstance());
+    }
+
+    private void startAcquisition(CatalogSnapshot snapshot, ShardId shard) {
+        String tenantName =
+                snapshot.findPlacement(shard.getTableId()).orElseThrow().getTenantName();
+        var _ = host.acquireShard(shard, snapshot.getHomeStream(tenantName));
     }
 
     private CompletableFuture<Selection> selectShards(CatalogSnapshot snapshot, List<ShardId> candidates) {
@@ -218,7 +275,9 @@ final class ShardBalancer {
             OwnedBacklog size = sizes.get(shard);
             // Up to the owner's backlog, a move leaves no less room for a takeover than the group had.
             if (size != null
-                    && shards.size() < maxCount
+                    && (shards.size() < maxCount
+                            || (shards.size() < MAX_TABLE_STEP_SIZE
+                                    && shards.getLast().getTableId() == shard.getTableId()))
                     && backlog.canAdd(size.shardSize(), bound)
                     && backlog.canAdd(size.shardSize(), limit.computeMaximum(size.ownerSize()))) {
                 backlog = backlog.addSize(size.shardSize());

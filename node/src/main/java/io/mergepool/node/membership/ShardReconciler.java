@@ -38,10 +38,14 @@ final class ShardReconciler {
         this.host = host;
     }
 
-    /** Starts the missing transitions, and returns whether none was missing. One thread calls it. */
-    boolean reconcileShards() {
+    /**
+     * Starts the missing transitions, and returns whether none was missing. One thread calls it.
+     *
+     * @param incomingShards those that this node may own before the placement assigns them to it
+     */
+    boolean reconcileShards(Set<ShardId> incomingShards) {
         CatalogSnapshot snapshot = catalog.getSnapshot();
-        Set<ShardId> ownedShards = Set.copyOf(host.getOwnedShards());
+        Set<ShardId> ownedShards = Set.copyOf(host.getReadableShards());
         Set<ShardId> assignedShards = new HashSet<>();
         boolean isReconciled = true;
         missingShards.clear();
@@ -70,7 +74,7 @@ final class ShardReconciler {
             }
         }
         for (ShardId shard : ownedShards) {
-            if (!assignedShards.contains(shard)) {
+            if (!assignedShards.contains(shard) && !incomingShards.contains(shard)) {
                 isReconciled = false;
                 startTransition(shard, "release", host::releaseShard);
             }

@@ -10,6 +10,7 @@ import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.GroupCatalog;
 import io.mergepool.protocol.GroupMember;
 import io.mergepool.protocol.NodeStatus;
+import io.mergepool.protocol.ProbeResponse;
 import io.mergepool.shard.ShardHost;
 import java.time.Duration;
 import java.util.Collection;
@@ -124,7 +125,7 @@ public final class Peers implements AutoCloseable {
                 .handle((_, error) -> error == null);
     }
 
-    public CompletableFuture<Empty> sendProbe(GroupMember member) {
+    public CompletableFuture<ProbeResponse> sendProbe(GroupMember member) {
         return Futures.startCall(observer -> getConnection(member.getNodeId(), member.getAddress())
                 .createStub(LinkMonitor.PROBE_TIMEOUT)
                 .probe(Empty.getDefaultInstance(), observer));

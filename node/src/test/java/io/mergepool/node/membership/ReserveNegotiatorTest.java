@@ -225,6 +225,17 @@ class ReserveNegotiatorTest {
         assertThat(Placement.planSuccessors(catalog, "node-0")).containsAllEntriesOf(successors);
     }
 
+    @Test
+    void selectsNoSuccessorsUntilJoiningMemberHasItsShare() {
+        addMembers(2);
+        long tableId = addTable(12);
+        addMembers(1);
+
+        runSteps(200, tableId, 5, members);
+
+        assertThat(Placement.listSuccessors(catalog, "node-0")).isEmpty();
+    }
+
     private void runRandomLoad() {
         addMembers(3);
         List.of(12, 1, 6, 2).forEach(this::addTable);

@@ -2,6 +2,7 @@ package io.mergepool.shard.compaction;
 
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
+import io.mergepool.protocol.Manifest;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.ownership.OwnedShard;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class VisibilityCheckpointer {
     private static final Logger LOGGER = LoggerFactory.getLogger(VisibilityCheckpointer.class);
+    private static final Duration FINAL_UPLOAD_TIMEOUT = Duration.ofMillis(500);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
 
     /** A checkpoint has a bit for each stored row, so this ratio costs at most 16 bytes for each write. */
@@ -77,10 +80,15 @@ public final class VisibilityCheckpointer {
         }
         long minWriteCount = context.configuration.mergePolicy().targetFileBytes() / TARGET_FILE_BYTES_PER_MIN_WRITE;
         List<FileMetadata> files = KeyRanges.selectFiles(shard.getManifest().getFilesList(), FileKind.BASE);
-        return files.stream()
-                        .anyMatch(file -> file.getRunId() != files.getFirst().getRunId())
+        return hasSeveralRuns()
                 && KeyRanges.findMaxSequence(files) - storedSequence
                         > Math.max(minWriteCount, KeyRanges.sumRows(files) / MAX_STORED_ROWS_PER_WRITE);
+    }
+
+    private boolean hasSeveralRuns() {
+        List<FileMetadata> files = KeyRanges.selectFiles(shard.getManifest().getFilesList(), FileKind.BASE);
+        return files.stream()
+                .anyMatch(file -> file.getRunId() != files.getFirst().getRunId());
     }
 
     private <T> CompletableFuture<T> readSnapshot(Function<ShardSnapshot, T> read) {
@@ -107,14 +115,38 @@ public final class VisibilityCheckpointer {
                 this::retryLater);
     }
 
-    private void uploadCheckpoint() {
+    /**
+     * Stores the current bitmaps for a handover, so that the next owner resolves nothing. The result does not fail. It is the edit that
+     * names them in the manifest, if the flushes have covered them by then.
+     */
+    public CompletableFuture<UnaryOperator<Manifest>> uploadFinalCheckpoint() {
+        CompletableFuture<UnaryOperator<Manifest>> edit = new CompletableFuture<>();
+        if (!isResolved || !hasSeveralRuns() || context.store.findRefusal().isPresent()) {
+            edit.complete(UnaryOperator.identity());
+            return edit;
+        }
+        context.scheduleTask(FINAL_UPLOAD_TIMEOUT, () -> edit.complete(UnaryOperator.identity()));
+        context.handleResult(
+                storeBitmaps(),
+                checkpoint -> edit.complete(manifest -> checkpoint.getMaxSequence() <= manifest.getFlushedSequence()
+                                && !shard.getApplier().hasUnflushedEdits()
+                        ? manifest.toBuilder().setVisibility(checkpoint).build()
+                        : manifest),
+                _ -> edit.complete(UnaryOperator.identity()));
+        return edit;
+    }
+
+    private CompletableFuture<FileMetadata> storeBitmaps() {
         String name = BucketLayout.getEpochPrefix(
                         shard.getId(), shard.getManifest().getEpoch()) + context.createUniqueName() + ".visibility";
         pendingName = name;
+        return readSnapshot(snapshot -> VisibilityCheckpoints.encodeCheckpoint(name, snapshot))
+                .thenCompose(file -> context.store.put(name, file.getBody()).thenApply(_ -> file.metadata()));
+    }
+
+    private void uploadCheckpoint() {
         context.handleResult(
-                readSnapshot(snapshot -> VisibilityCheckpoints.encodeCheckpoint(name, snapshot))
-                        .thenCompose(
-                                file -> context.store.put(name, file.getBody()).thenApply(_ -> file.metadata())),
+                storeBitmaps(),
                 checkpoint -> {
                     uploadedCheckpoint = checkpoint;
                     isBusy = false;

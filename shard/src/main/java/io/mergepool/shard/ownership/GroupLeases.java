@@ -73,7 +73,7 @@ public final class GroupLeases {
     }
 
     /** Returns whether a read has found the lease of {@code nodeId} revoked. Thread-safe. */
-    boolean isRevoked(String nodeId) {
+    public boolean isRevoked(String nodeId) {
         return revokedLeases.containsKey(nodeId);
     }
 

@@ -60,7 +60,7 @@ public final class LeaseStamper {
             deadlineNanos.ifPresent(_ -> stamp.setDeadlineNanos(0));
         } else {
             stamp.setReceiverClock(clock.reading());
-            OptionalLong expiryNanos = isStopped ? OptionalLong.empty() : lease.findExpiryNanos();
+            OptionalLong expiryNanos = isStopped ? OptionalLong.empty() : lease.promiseExpiryNanos();
             expiryNanos.ifPresent(nanos -> stamp.setLeaseNanos(convertTime(nanos, clock)));
             if (stamp.getLeaseNanos() > 0) {
                 openCallCount++;

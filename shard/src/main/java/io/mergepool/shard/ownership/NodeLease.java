@@ -10,6 +10,7 @@ import io.mergepool.shard.HostContext;
 import io.mergepool.shard.ShardHostConfiguration;
 import io.mergepool.store.Lease;
 import io.mergepool.store.StoredMessages;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,10 +18,12 @@ import java.util.concurrent.CompletableFuture;
 /** This node's lease and the state that it publishes there. */
 public final class NodeLease {
     private final Lease lease;
+    private final Duration configuredTimeout;
     private final NodeLeaseState.Builder state;
 
     NodeLease(HostContext context) {
         ShardHostConfiguration configuration = context.configuration;
+        configuredTimeout = configuration.lease().timeout();
         state = NodeLeaseState.newBuilder()
                 .setNodeName(configuration.nodeName())
                 .setUsesGroupLog(true)
@@ -44,7 +47,21 @@ public final class NodeLease {
 
     /** Throws UNAVAILABLE unless no other node can have taken this node's shards. Thread-safe. */
     public void checkValid() {
-        if (!lease.isValid()) {
+        checkRenewal(lease.isValid());
+    }
+
+    /** Returns whether the lease is valid, or would be if it were not short. A node that has just been revoked may pass. Thread-safe. */
+    public boolean isRenewed() {
+        return lease.isRenewedWithin(configuredTimeout);
+    }
+
+    /** Throws UNAVAILABLE unless {@link #isRenewed}. Thread-safe. */
+    void checkRenewed() {
+        checkRenewal(isRenewed());
+    }
+
+    private static void checkRenewal(boolean isTimely) {
+        if (!isTimely) {
             throw new MergepoolException(
                     ErrorCode.UNAVAILABLE, "The storage node's lease is not valid: its renewal is overdue");
         }

@@ -38,6 +38,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +50,8 @@ public final class OwnedShard {
 
     /** How long a release waits for its flush while the store refuses writes. The rows then stay in the log. */
     private static final Duration REFUSED_FLUSH_TIMEOUT = Duration.ofSeconds(1);
+    /** How long a shard answers queries after its handover has begun. If no successor has come by then, placement opens it again. */
+    private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
 
     private final HostContext context;
     private final ShardSet shardSet;
@@ -72,11 +75,15 @@ public final class OwnedShard {
     private final VisibilityCheckpointer checkpointer;
     private final KeySearchSchedule keySearches;
     private final LedgerCheckpointSchedule ledgerCheckpoints;
+    /** Completes when the manifest names this node no more. */
+    private final CompletableFuture<Void> ownershipEnd = new CompletableFuture<>();
+
     private final CompletableFuture<Void> release = new CompletableFuture<>();
     private @Nullable Memtable measuredMemtable;
     private MemtableSize memtableSize = MemtableSize.ZERO;
     private volatile boolean hasReplayedLog;
     private volatile boolean hasStoppedServing;
+    private volatile boolean isHandingOver;
     private volatile int streamIndex;
     private boolean isReleasing;
     private long releaseStartNanos;
@@ -232,6 +239,11 @@ public final class OwnedShard {
 
     /** Thread-safe. It is true for one period, from the end of the replay. */
     public boolean isServing() {
+        return isReadable() && !isHandingOver;
+    }
+
+    /** Thread-safe. Between {@link #handOverShard} and the release, the shard is not served, but can be read at a commit position. */
+    boolean isReadable() {
         return (hasReplayedLog || SafetyRule.OWNER_SERVES_AFTER_REPLAY.isRemoved()) && !hasStoppedServing;
     }
 
@@ -266,9 +278,9 @@ public final class OwnedShard {
         try {
             snapshot = acquireSnapshot.get();
         } catch (RuntimeException error) {
-            throw isServing() ? error : context.createNotOwnerError(id);
+            throw isReadable() ? error : context.createNotOwnerError(id);
         }
-        if (!isServing()) {
+        if (!isReadable()) {
             snapshot.close();
             throw context.createNotOwnerError(id);
         }
@@ -316,7 +328,9 @@ public final class OwnedShard {
             flusher.startFlush();
         }
 
-        if ((isServing() && backlog.isReadyToLoad()) || (!isServing() && shardSet.log.isIsolated())) {
+        if ((isServing() && backlog.isReadyToLoad())
+                || (!isServing() && shardSet.log.isIsolated())
+                || (isHandingOver && context.hasElapsed(releaseStartNanos, HANDOVER_TIMEOUT))) {
             // Placement opens the shard again.
             var _ = releaseShard();
         }
@@ -416,17 +430,48 @@ public final class OwnedShard {
         return shardSet.reopenShard(this, isAdmitted);
     }
 
-    /** The graceful move. Direct appends continue, and reach the next owner. */
+    /**
+     * The first part of a graceful move: it clears the manifest's owner, but follows the log and answers queries until the release. Does
+     * nothing to a shard that is not served, is unloaded or has a bulk commit.
+     */
+    CompletableFuture<Void> handOverShard() {
+        if (isServing() && isLoaded() && !getManifest().hasBulk()) {
+            isHandingOver = true;
+            stopJobs();
+            CompletableFuture<Void> listing = SafetyRule.HANDED_OVER_SHARD_IS_LISTED_AS_DRAINING.isEnforced()
+                    ? shardSet.listAsDraining(id, table)
+                    : CompletableFuture.completedFuture(null);
+            context.handleResult(
+                    checkpointer.uploadFinalCheckpoint(),
+                    edit -> applier.runAfterDeliveries(() -> {
+                        applier.leaveCommitsInLog();
+                        context.handleResult(
+                                HostContext.combineFutures(List.of(listing, flusher.flushAll())),
+                                _ -> manifestWriter.runAfterEdits(() -> clearOwner(edit)));
+                    }));
+        }
+        return isHandingOver ? ownershipEnd.copy() : CompletableFuture.completedFuture(null);
+    }
+
+    private void stopJobs() {
+        releaseStartNanos = context.loop.getNanoTime();
+        jobs.removeAllJobs();
+    }
+
+    /** The graceful move, or its rest after a handover. Direct appends continue, and reach the next owner. */
     public CompletableFuture<Void> releaseShard() {
         if (!isReleasing) {
             isReleasing = true;
-            releaseStartNanos = context.loop.getNanoTime();
             hasStoppedServing = true;
-            jobs.removeAllJobs();
+            stopJobs();
             detachFromLog();
             applier.runAfterDeliveries(() -> writer.failWrites(new MergepoolException(
                     ErrorCode.UNAVAILABLE, "Shard " + BucketLayout.formatShard(id) + " moved during the write")));
-            flushReceivedRows(() -> manifestWriter.runAfterEdits(this::closeTable));
+            if (isHandingOver) {
+                context.handleResult(ownershipEnd, _ -> applier.runAfterDeliveries(this::closeTable));
+            } else {
+                flushReceivedRows(() -> manifestWriter.runAfterEdits(this::closeTable));
+            }
         }
         return release;
     }
@@ -452,13 +497,26 @@ public final class OwnedShard {
         context.handleResult(
                 context.continueOnLoop(CompletableFuture.runAsync(table::close, serialExecutor))
                         .thenCompose(_ -> shardSet.listAsDraining(id, table)),
-                _ -> manifestWriter.editManifest(manifest -> StoredManifest.removeOwner(manifest, false), () -> {
-                    LOGGER.info("Released {}", StoredManifest.describeShard(getManifest()));
-                    shardSet.collectors.releaseCollector(this);
-                    shardSet.removeShard(id);
-                    retention.releaseMemory();
-                    release.complete(null);
-                }));
+                _ -> {
+                    if (!isHandingOver) {
+                        clearOwner(UnaryOperator.identity());
+                    }
+                    var _ = ownershipEnd.thenRun(this::finishRelease);
+                });
+    }
+
+    private void clearOwner(UnaryOperator<Manifest> lastEdit) {
+        manifestWriter.editManifest(
+                manifest -> StoredManifest.removeOwner(lastEdit.apply(manifest), false),
+                () -> ownershipEnd.complete(null));
+    }
+
+    private void finishRelease() {
+        LOGGER.info("Released {}", StoredManifest.describeShard(getManifest()));
+        shardSet.collectors.releaseCollector(this);
+        shardSet.removeShard(id);
+        retention.releaseMemory();
+        release.complete(null);
     }
 
     /** Ends the term without any write, because the node has been fenced. */

@@ -67,7 +67,7 @@ final class OwnedShardRead implements ShardRead {
                 HostContext.forwardOutcome(
                         shardSet.awaitTransitions(shardIds)
                                 .thenCompose(_ -> call.apply(shardIds.stream()
-                                        .map(shardSet::getServingShard)
+                                        .map(shardSet::getReadableShard)
                                         .toList())),
                         result);
             } catch (MergepoolException error) {
@@ -104,7 +104,9 @@ final class OwnedShardRead implements ShardRead {
     private synchronized List<ShardSnapshot> takeSnapshots(List<OwnedShard> shards, long position) {
         checkOpen();
         shards.forEach(shard -> snapshots.add(shard.acquireSnapshot(position)));
-        shardSet.lease.checkValid();
+        // The leader delivers no slot after a successor's OPEN, so the rows are right even if a short lease has been
+        // revoked.
+        shardSet.lease.checkRenewed();
         releaseHolds();
         snapshotShards = shards;
         snapshotPosition = position;

@@ -37,6 +37,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -111,8 +112,17 @@ public final class ShardSet {
 
     /** Thread-safe. Throws NOT_OWNER. */
     public OwnedShard getServingShard(ShardId id) {
+        return getShard(id, OwnedShard::isServing);
+    }
+
+    /** Like {@link #getServingShard}, but includes a shard that is being handed over. */
+    OwnedShard getReadableShard(ShardId id) {
+        return getShard(id, OwnedShard::isReadable);
+    }
+
+    private OwnedShard getShard(ShardId id, Predicate<OwnedShard> filter) {
         OwnedShard shard = shardsById.get(id);
-        if (shard == null || !shard.isServing()) {
+        if (shard == null || !filter.test(shard)) {
             throw unreadableShards.findError(id).orElseGet(() -> context.createNotOwnerError(id));
         }
         return shard;
@@ -130,8 +140,17 @@ public final class ShardSet {
 
     /** Thread-safe. */
     public Set<ShardId> getServingShardIds() {
+        return getShardIds(OwnedShard::isServing);
+    }
+
+    /** Thread-safe. */
+    public Set<ShardId> getReadableShardIds() {
+        return getShardIds(OwnedShard::isReadable);
+    }
+
+    private Set<ShardId> getShardIds(Predicate<OwnedShard> filter) {
         return shardsById.values().stream()
-                .filter(OwnedShard::isServing)
+                .filter(filter)
                 .map(OwnedShard::getId)
                 .collect(Collectors.toSet());
     }
@@ -174,10 +193,10 @@ public final class ShardSet {
                         .exceptionally(_ -> null);
     }
 
-    public CompletableFuture<Void> prefetchShard(ShardId id) {
+    public CompletableFuture<Void> prefetchShard(ShardId id, boolean resolvesVisibility) {
         return shardsById.containsKey(id) || transitions.containsKey(id)
                 ? CompletableFuture.completedFuture(null)
-                : tableOpener.prefetchTable(id);
+                : tableOpener.prefetchTable(id, resolvesVisibility);
     }
 
     public CompletableFuture<Void> acquireShard(ShardId id, int homeStreamIndex) {
@@ -274,6 +293,12 @@ public final class ShardSet {
                     result.completeExceptionally(HostContext.unwrapError(error));
                 });
         return result;
+    }
+
+    /** It is no transition, because reads wait for those. */
+    public CompletableFuture<Void> handOverShard(ShardId id) {
+        OwnedShard shard = shardsById.get(id);
+        return shard == null ? CompletableFuture.completedFuture(null) : shard.handOverShard();
     }
 
     public CompletableFuture<Void> releaseShard(ShardId id) {

@@ -1,5 +1,6 @@
 package io.mergepool.shard.ownership;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.primitives.Ints;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.format.TableSchema;
@@ -39,6 +40,7 @@ final class TableOpener {
     private static final Logger LOGGER = LoggerFactory.getLogger(TableOpener.class);
     private static final Duration PREFETCH_RETENTION = Duration.ofSeconds(10);
 
+    private static final Duration WARM_UP_POLL_INTERVAL = Duration.ofMillis(20);
     /** A delta file is in memory as its downloaded ranges, as one array, and in part as decoded rows. */
     private static final int REPLAY_COPY_COUNT = 4;
 
@@ -58,17 +60,44 @@ final class TableOpener {
         this.replayKibibytes = new Semaphore(maxReplayKibibytes);
     }
 
-    /** Completes when the table is open or has failed to open. Does nothing more while a prefetch is retained. */
-    CompletableFuture<Void> prefetchTable(ShardId id) {
-        CompletableFuture<Optional<Prefetch>> prefetch = prefetches.get(id);
-        if (prefetch == null) {
-            prefetch = startPrefetch(id);
+    /**
+     * Opens the shard's current manifest, in place of an earlier prefetch. Completes when the cache has what it can hold of the files,
+     * after half of the prefetch's retention, or when it has failed. It does not wait for the visibility.
+     */
+    CompletableFuture<Void> prefetchTable(ShardId id, boolean resolvesVisibility) {
+        CompletableFuture<Optional<Prefetch>> prefetch = startPrefetch(id);
+        return context.continueOnLoop(
+                        prefetch.thenCompose(result -> result.map(opened -> warmUpTable(opened, resolvesVisibility))
+                                .orElseGet(() -> CompletableFuture.completedFuture(List.of()))))
+                .thenCompose(files -> {
+                    CompletableFuture<Void> warmUp = new CompletableFuture<>();
+                    pollWarmUp(files, context.loop.getNanoTime(), warmUp);
+                    return warmUp;
+                });
+    }
+
+    /** Completes with the base files once their key indexes are cached. The shard's owner repeats whatever fails here. */
+    private CompletableFuture<List<FileMetadata>> warmUpTable(Prefetch prefetch, boolean resolvesVisibility) {
+        List<FileMetadata> files = KeyRanges.selectFiles(List.copyOf(prefetch.files()), FileKind.BASE);
+        CompletableFuture<Void> indexes = CompletableFuture.runAsync(
+                () -> context.environment.fileCache().warmUpFiles(files), context.environment.background());
+        if (resolvesVisibility) {
+            var _ = indexes.thenRunAsync(prefetch.table()::resolveVisibility, context.environment.background());
         }
-        return context.continueOnLoop(prefetch).thenAccept(_ -> {});
+        return indexes.handle((_, error) -> error == null ? files : List.of());
+    }
+
+    private void pollWarmUp(List<FileMetadata> files, long startNanos, CompletableFuture<Void> warmUp) {
+        if (context.hasElapsed(startNanos, PREFETCH_RETENTION.dividedBy(2))
+                || files.stream().noneMatch(context.environment.fileCache()::isWarmingUp)) {
+            warmUp.complete(null);
+        } else {
+            context.scheduleTask(WARM_UP_POLL_INTERVAL, () -> pollWarmUp(files, startNanos, warmUp));
+        }
     }
 
     /**
-     * Like {@link #prefetchTable(ShardId)}, for the {@code manifest} that this node expects to claim next.
+     * Like {@link #prefetchTable(ShardId, boolean)}, for the {@code manifest} that this node expects to claim next.
      *
      * @param end completes on the event loop. The table is then discarded, unless a claim has taken it
      */
@@ -96,7 +125,10 @@ final class TableOpener {
                         .map(this::readIfMemoryIsFree)
                         .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())))
                 .exceptionally(error -> logFailure(id, error));
-        prefetches.put(id, prefetch);
+        // The replaced table keeps the common files open in the cache.
+        Optional.ofNullable(prefetches.put(id, prefetch)).ifPresent(replaced -> {
+            var _ = prefetch.thenRun(() -> discardPrefetch(replaced));
+        });
         context.handleResult(prefetch, _ -> scheduleExpiry(id, new WeakReference<>(prefetch)));
         return prefetch;
     }
@@ -125,7 +157,7 @@ final class TableOpener {
             try {
                 return Optional.of(new Prefetch(
                         manifest.getSchema().getColumnsCount(),
-                        Set.copyOf(manifest.getFilesList()),
+                        ImmutableSet.copyOf(manifest.getFilesList()),
                         readTable(manifest),
                         memory));
             } catch (RuntimeException error) {

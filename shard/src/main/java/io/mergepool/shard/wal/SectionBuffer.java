@@ -14,6 +14,9 @@ final class SectionBuffer {
     // So is every section of this range, which was read from the store.
     private long loadedStartSlot;
     private long loadedEndSlot;
+    /** The owner has the sections below this slot. Only its successor would fetch them. */
+    private long fetchedEndSlot;
+
     private long sizeBytes;
 
     long getSizeBytes() {
@@ -24,6 +27,24 @@ final class SectionBuffer {
     long findMissingSlot(long slot) {
         long missingSlot = slot >= loadedStartSlot ? Math.max(slot, loadedEndSlot) : slot;
         return missingSlot >= liveStartSlot ? Long.MAX_VALUE : missingSlot;
+    }
+
+    /** Returns a slot from which none has to be read from the store. */
+    long getLiveStartSlot() {
+        return liveStartSlot;
+    }
+
+    /** Records that every section from {@code slot} on is here. */
+    void lowerLiveStartSlot(long slot) {
+        liveStartSlot = slot;
+    }
+
+    void setFetchedEndSlot(long slot) {
+        fetchedEndSlot = slot;
+    }
+
+    void discardFetchedSections() {
+        discardSections(fetchedEndSlot);
     }
 
     Collection<EncodedSection> getSections(long startSlot, long endSlot) {

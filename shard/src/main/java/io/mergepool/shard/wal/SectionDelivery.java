@@ -1,5 +1,6 @@
 package io.mergepool.shard.wal;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
@@ -21,14 +22,15 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Answers the fetches of owners. A section stays in memory until its owner has it, or the leader is short of memory. What an owner
+ * Answers the fetches of owners. A section stays in memory until its owner has flushed it, or the leader is short of memory. What an owner
  * lacks besides is read from the store, once for all shards, starting as soon as the old owner falls silent.
  */
 final class SectionDelivery {
@@ -39,8 +41,10 @@ final class SectionDelivery {
     /** A shard that is catching up leaves the rest of a response to the others. */
     private static final long TARGET_SHARD_BYTES = 1L << 20;
 
-    private static final int MAX_READ_SLOT_COUNT = 48;
-    /** In leader timeouts. */
+    private static final int MAX_READ_SLOT_COUNT = 128;
+    // In leader timeouts: the silence after which an owner's sections are read for a successor, and after which they
+    // may be discarded.
+    private static final double READ_AHEAD_DELAY = 1;
     private static final double OWNER_TIMEOUT = 2.5;
 
     private final LeaderTerm term;
@@ -54,6 +58,11 @@ final class SectionDelivery {
     private long maxBufferedBytes;
 
     private boolean isReading;
+    private boolean isReadingBackward;
+    /** The end of the last batch of {@link #readForward}. */
+    private long forwardEndSlot;
+    /** {@link #readBackward} does not start here again, because that would make no progress. */
+    private long attemptedBackwardEndSlot;
 
     SectionDelivery(LeaderTerm term, Map<ShardId, StreamShard> shards, long committedEndSlot) {
         this.term = term;
@@ -84,15 +93,12 @@ final class SectionDelivery {
     private boolean evictLiveSections() {
         long limitBytes = term.memory.getSectionLimitBytes();
         if (maxBufferedBytes > limitBytes) {
-            maxBufferedBytes = computeBufferedBytes();
+            discardFetchedSections(limitBytes / 2, _ -> true);
         }
         if (maxBufferedBytes <= limitBytes || SafetyRule.LEADER_EVICTS_SECTIONS_OF_SLOW_OWNERS.isRemoved()) {
             return true;
         }
-        Iterator<StreamShard> candidates = shards.values().stream()
-                .sorted(Comparator.comparingLong((StreamShard shard) -> shard.sections.getSizeBytes())
-                        .reversed())
-                .iterator();
+        Iterator<StreamShard> candidates = sortShardsByDescendingSize();
         // A margin spares the next slots this sort.
         while (candidates.hasNext() && maxBufferedBytes > limitBytes * 7 / 8) {
             StreamShard shard = candidates.next();
@@ -101,6 +107,28 @@ final class SectionDelivery {
             maxBufferedBytes += shard.sections.getSizeBytes();
         }
         return maxBufferedBytes <= limitBytes;
+    }
+
+    /** Begins with the largest shards, because the few sections of a lightly written one are spread over the most slots. */
+    private void discardFetchedSections(long limitBytes, Predicate<StreamShard> filter) {
+        maxBufferedBytes = computeBufferedBytes();
+        if (maxBufferedBytes <= limitBytes) {
+            return;
+        }
+        Iterator<StreamShard> candidates = Iterators.filter(sortShardsByDescendingSize(), filter::test);
+        while (candidates.hasNext() && maxBufferedBytes > limitBytes * 7 / 8) {
+            SectionBuffer sections = candidates.next().sections;
+            maxBufferedBytes -= sections.getSizeBytes();
+            sections.discardFetchedSections();
+            maxBufferedBytes += sections.getSizeBytes();
+        }
+    }
+
+    private Iterator<StreamShard> sortShardsByDescendingSize() {
+        return shards.values().stream()
+                .sorted(Comparator.comparingLong((StreamShard shard) -> shard.sections.getSizeBytes())
+                        .reversed())
+                .iterator();
     }
 
     /** Beyond this, the sections of silent owners are neither kept nor read ahead. */
@@ -145,7 +173,8 @@ final class SectionDelivery {
         shard.lastFetchAttachment = shard.attachment;
         shard.neededSlot = Math.max(shard.neededSlot, position.getNeededSlot());
         shard.hasInterruptedMerges = position.getHasInterruptedMerges();
-        shard.sections.discardSections(position.getNextSlot());
+        shard.sections.setFetchedEndSlot(position.getNextSlot());
+        shard.sections.discardSections(Math.min(shard.neededSlot, position.getNextSlot()));
         if (position.hasVolumeLimit()) {
             shard.updateCredit(position.getVolumeLimit(), position.getRoom());
             shard.lastCreditNanos = shard.lastFetchNanos;
@@ -190,7 +219,8 @@ final class SectionDelivery {
 
     void handleTick() {
         replaySlots.keySet().removeIf(shard -> isOwnerSilent(shard) || !shard.equals(shards.get(shard.id)));
-        long excessBytes = computeBufferedBytes() - getTargetBufferedBytes();
+        discardFetchedSections(getTargetBufferedBytes() / 2, shard -> !mayChangeOwner(shard));
+        long excessBytes = maxBufferedBytes - getTargetBufferedBytes();
         for (StreamShard shard : shards.values()) {
             if (excessBytes > 0 && isOwnerSilent(shard)) {
                 excessBytes -= shard.sections.getSizeBytes();
@@ -204,17 +234,25 @@ final class SectionDelivery {
         return term.hasElapsed(shard.lastFetchNanos, OWNER_TIMEOUT);
     }
 
+    private boolean mayChangeOwner(StreamShard shard) {
+        return term.hasElapsed(shard.lastFetchNanos, READ_AHEAD_DELAY) || shard.lastFetchAttachment != shard.attachment;
+    }
+
+    private boolean mayReadAhead() {
+        return computeBufferedBytes() < getTargetBufferedBytes() * 3 / 4;
+    }
+
     /** Returns the slot to read next for each shard that needs one. Short of memory, only for owners that wait. */
     private Map<StreamShard, Long> findMissingSlots() {
-        boolean mayReadAhead = computeBufferedBytes() < getTargetBufferedBytes() * 3 / 4;
+        boolean mayReadAhead = mayReadAhead();
         // If no owner fetches, this node is more likely the slow one.
-        boolean hasOtherOwner = !term.hasElapsed(lastFetchNanos, 1);
+        boolean hasOtherOwner = !term.hasElapsed(lastFetchNanos, READ_AHEAD_DELAY / 2);
         Map<StreamShard, Long> missingSlots = new LinkedHashMap<>();
         for (StreamShard shard : shards.values()) {
             Long replaySlot = replaySlots.get(shard);
             long startSlot = replaySlot == null ? shard.neededSlot : Math.max(replaySlot, shard.neededSlot);
             long missingSlot = shard.findMissingSlot(startSlot);
-            boolean mayReplaySoon = (hasOtherOwner && isOwnerSilent(shard))
+            boolean mayReplaySoon = (hasOtherOwner && term.hasElapsed(shard.lastFetchNanos, READ_AHEAD_DELAY))
                     || (!replaySlots.isEmpty() && shard.lastFetchAttachment != shard.attachment);
             boolean isDue =
                     replaySlot == null ? mayReadAhead && mayReplaySoon : mayReadAhead || missingSlot == startSlot;
@@ -229,20 +267,70 @@ final class SectionDelivery {
         return missingSlots;
     }
 
+    private static long findMissingEndSlot(StreamShard shard) {
+        return Math.min(shard.endSlot, shard.sections.getLiveStartSlot());
+    }
+
+    private long findMissingEndSlot(Map<StreamShard, Long> missingSlots) {
+        return Math.min(
+                committedEndSlot,
+                missingSlots.keySet().stream()
+                        .mapToLong(SectionDelivery::findMissingEndSlot)
+                        .max()
+                        .orElseThrow());
+    }
+
     private void readMissingSlots() {
-        Map<StreamShard, Long> missingSlots = isReading ? Map.of() : findMissingSlots();
+        Map<StreamShard, Long> missingSlots = isReading && isReadingBackward ? Map.of() : findMissingSlots();
         if (missingSlots.isEmpty() || !evictLiveSections()) {
             return;
         }
+        if (!isReading) {
+            readForward(new LinkedHashMap<>(missingSlots));
+        }
+        if (!isReadingBackward && mayReadAhead()) {
+            readBackward(missingSlots);
+        }
+    }
+
+    /**
+     * Reads the newest missing slots, so that an owner that lacks only those does not wait for a long replay. It leaves a slot that it
+     * cannot read to {@link #readForward}, which reports the error.
+     */
+    private void readBackward(Map<StreamShard, Long> missingSlots) {
+        long endSlot = findMissingEndSlot(missingSlots);
+        long startSlot = Math.max(forwardEndSlot, Collections.min(missingSlots.values()));
+        if (endSlot <= startSlot || endSlot == attemptedBackwardEndSlot) {
+            return;
+        }
+        isReadingBackward = true;
+        List<CompletableFuture<LogSlot>> reads =
+                term.slots.readBatch(LongStream.iterate(endSlot - 1, slot -> slot >= startSlot, slot -> slot - 1)
+                        .limit(MAX_READ_SLOT_COUNT));
+        term.handleResult(HostContext.combineFutures(reads).exceptionally(_ -> null), _ -> {
+            int index = 0;
+            for (; index < reads.size() && !reads.get(index).isCompletedExceptionally(); index++) {
+                long slot = endSlot - 1 - index;
+                List<StreamShard> extendedShards = missingSlots.keySet().stream()
+                        .filter(shard -> findMissingEndSlot(shard) == slot + 1 && shard.neededSlot <= slot)
+                        .toList();
+                addStoredSections(reads.get(index).join(), extendedShards);
+                extendedShards.forEach(shard -> shard.sections.lowerLiveStartSlot(slot));
+            }
+            attemptedBackwardEndSlot = index < reads.size() ? endSlot - index : endSlot;
+            term.scheduleTask(Duration.ZERO, () -> {
+                isReadingBackward = false;
+                readMissingSlots();
+            });
+        });
+    }
+
+    private void readForward(Map<StreamShard, Long> missingSlots) {
         isReading = true;
         long firstSlot = Collections.min(missingSlots.values());
-        long neededEndSlot = missingSlots.keySet().stream()
-                .mapToLong(shard -> shard.endSlot)
-                .max()
-                .orElseThrow();
-        List<CompletableFuture<LogSlot>> reads =
-                term.slots.readBatch(LongStream.range(firstSlot, Math.min(committedEndSlot, neededEndSlot))
-                        .limit(MAX_READ_SLOT_COUNT));
+        List<CompletableFuture<LogSlot>> reads = term.slots.readBatch(
+                LongStream.range(firstSlot, findMissingEndSlot(missingSlots)).limit(MAX_READ_SLOT_COUNT));
+        forwardEndSlot = firstSlot + reads.size();
         term.handleResult(HostContext.combineFutures(reads).exceptionally(_ -> null), _ -> {
             int index = 0;
             for (; index < reads.size() && !reads.get(index).isCompletedExceptionally(); index++) {
@@ -281,16 +369,24 @@ final class SectionDelivery {
     }
 
     private void addLoadedSlot(long slot, LogSlot content, Map<StreamShard, Long> missingSlots) {
-        Map<ShardId, LogSection> sections = Maps.uniqueIndex(content.getSectionsList(), LogSection::getShard);
-        List<LogSection> missingSections = new ArrayList<>();
+        List<StreamShard> loadedShards = new ArrayList<>();
         for (Map.Entry<StreamShard, Long> missing : missingSlots.entrySet()) {
-            StreamShard shard = missing.getKey();
-            if (missing.getValue() == slot && shard.equals(shards.get(shard.id))) {
-                Optional.ofNullable(sections.get(shard.id)).ifPresent(missingSections::add);
-                shard.sections.markLoaded(slot);
+            if (missing.getValue() == slot) {
+                loadedShards.add(missing.getKey());
+                missing.getKey().sections.markLoaded(slot);
                 missing.setValue(slot + 1);
             }
         }
-        EncodedSection.encodeSections(missingSections).forEach(this::addSection);
+        addStoredSections(content, loadedShards);
+    }
+
+    private void addStoredSections(LogSlot content, List<StreamShard> selectedShards) {
+        Map<ShardId, LogSection> sections = Maps.uniqueIndex(content.getSectionsList(), LogSection::getShard);
+        EncodedSection.encodeSections(selectedShards.stream()
+                        .filter(shard -> shard.equals(shards.get(shard.id)))
+                        .map(shard -> sections.get(shard.id))
+                        .filter(Objects::nonNull)
+                        .toList())
+                .forEach(this::addSection);
     }
 }

@@ -74,6 +74,7 @@ public final class LogApplier implements ShardLog.Subscriber {
     private long firstDiscardedSlot = Long.MAX_VALUE;
     private long lastWriteNanos;
     private int unflushedEditCount;
+    private boolean leavesCommitsInLog;
 
     public LogApplier(HostContext context, OwnedShard shard) {
         this.context = context;
@@ -321,12 +322,19 @@ public final class LogApplier implements ShardLog.Subscriber {
 
     /** Passes the published deliveries to the flusher. */
     void collectCommits() {
-        while (!uncollectedDeliveries.isEmpty() && uncollectedDeliveries.getFirst().isPublished) {
+        while (!leavesCommitsInLog
+                && !uncollectedDeliveries.isEmpty()
+                && uncollectedDeliveries.getFirst().isPublished) {
             Commit commit = uncollectedDeliveries.removeFirst().commit;
             if (commit != null) {
                 shard.getFlusher().addCommit(commit);
             }
         }
+    }
+
+    /** Passes no further delivery to the flusher. They are still published, and the next owner replays them. */
+    public void leaveCommitsInLog() {
+        leavesCommitsInLog = SafetyRule.HANDED_OVER_SHARD_FLUSHES_NOTHING.isEnforced();
     }
 
     /** Runs {@code task} once every batch received so far has reached the flusher. */

@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -68,6 +70,7 @@ public final class BlockCache implements FileCache, AutoCloseable {
     private final BlockWriter writer;
     private final BlockFetcher fetcher;
     private final CacheWarmUp warmUp;
+    private final AtomicBoolean isWarmUpQueued = new AtomicBoolean();
     private final LongSupplier pageCacheBytes;
     /** In the manager that was registered last. */
     private final AtomicReference<MemoryReservation> reservation = new AtomicReference<>();
@@ -213,6 +216,7 @@ public final class BlockCache implements FileCache, AutoCloseable {
                 writer.submitTask(writer::eraseFreedSlots);
             }
         }
+        warmUp.startTick();
         warmUp.requestMissingBlocks(List.copyOf(openFiles.values()));
     }
 
@@ -333,6 +337,31 @@ public final class BlockCache implements FileCache, AutoCloseable {
             }
         }
         BlockFetcher.awaitResult(CompletableFuture.allOf(loads.toArray(CompletableFuture<?>[]::new)));
+    }
+
+    @Override
+    public void warmUpFiles(List<FileMetadata> files) {
+        if (countIndexBlocks() <= writer.slots.getIndexSlotLimit()) {
+            BlockFetcher.awaitResult(CompletableFuture.allOf(files.stream()
+                    .map(file -> openFiles.get(file.getName()))
+                    .filter(Objects::nonNull)
+                    .sorted(Comparator.comparingLong(BlockCacheFile::getSize))
+                    .map(file -> fetcher.fetchBlocks(
+                            BlockFetcher.Purpose.RUN_INSTALL, file, file.firstIndexBlock, file.table.getBlockCount()))
+                    .toArray(CompletableFuture<?>[]::new)));
+        }
+        if (isWarmUpQueued.compareAndSet(false, true)) {
+            writer.submitTask(() -> {
+                isWarmUpQueued.set(false);
+                warmUp.requestMissingBlocks(List.copyOf(openFiles.values()));
+            });
+        }
+    }
+
+    @Override
+    public synchronized boolean isWarmingUp(FileMetadata file) {
+        BlockCacheFile openFile = openFiles.get(file.getName());
+        return openFile != null && openFile.table.getMissingBlockCount() > 0 && hasSpaceForAllFiles();
     }
 
     private void verifyChecksum(BlockCacheFile file, int checksum) {

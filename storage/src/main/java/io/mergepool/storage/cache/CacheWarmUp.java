@@ -25,11 +25,21 @@ final class CacheWarmUp {
     private long remainingBlockCount;
 
     private long pendingBlockCount;
+    /** The blocks that count toward this tick's rate limit. */
+    private long spentBlockCount;
 
     CacheWarmUp(BlockWriter writer, BlockFetcher fetcher, long maxBytesPerTick) {
         this.writer = writer;
         this.fetcher = fetcher;
         this.maxBlockCountPerTick = Math.ceilDiv(maxBytesPerTick, BlockFile.BLOCK_BYTES);
+    }
+
+    void startTick() {
+        spentBlockCount = pendingBlockCount;
+    }
+
+    private long computeBudget(long freeSlotCount) {
+        return Math.min(maxBlockCountPerTick - spentBlockCount, freeSlotCount - pendingBlockCount);
     }
 
     void requestMissingBlocks(List<BlockCacheFile> openFiles) {
@@ -42,8 +52,7 @@ final class CacheWarmUp {
                 .toList();
         SlotAllocator slots = writer.slots;
         int indexSlotCount = slots.getSlotCount(SlotAllocator.Rank.INDEX);
-        remainingBlockCount =
-                Math.min(maxBlockCountPerTick, slots.getIndexSlotLimit() - indexSlotCount) - pendingBlockCount;
+        remainingBlockCount = computeBudget(slots.getIndexSlotLimit() - indexSlotCount);
         for (BlockCacheFile file : files) {
             if (file.table.getMissingIndexBlockCount() > 0) {
                 requestBlocks(file, file.firstIndexBlock, file.table.getBlockCount());
@@ -56,7 +65,7 @@ final class CacheWarmUp {
         long freeSlotCount = (long) (fillFraction * slots.getSlotLimit())
                 - indexSlotCount
                 - slots.getSlotCount(SlotAllocator.Rank.COLUMN);
-        remainingBlockCount = Math.min(maxBlockCountPerTick, freeSlotCount) - pendingBlockCount;
+        remainingBlockCount = computeBudget(freeSlotCount);
         files.forEach(file -> requestBlocks(file, 0, file.firstIndexBlock));
     }
 
@@ -75,6 +84,7 @@ final class CacheWarmUp {
             return;
         }
         pendingBlockCount += blockCount;
+        spentBlockCount += blockCount;
         file.warmUpTickCount = Long.MAX_VALUE;
         var _ = fetcher.fetchBlocks(BlockFetcher.Purpose.WARM_UP, file, firstBlock, endBlock)
                 .whenComplete((_, error) -> writer.submitTask(() -> {

@@ -30,6 +30,14 @@ public interface FileCache {
      */
     default void loadFiles(List<FileMetadata> files, boolean hasNewRows) {}
 
+    /** Caches the key indexes of the open {@code files} if all indexes fit, and then starts the background downloads. Blocks. */
+    default void warmUpFiles(List<FileMetadata> files) {}
+
+    /** Returns whether background downloads are about to complete the local copy of an open file. */
+    default boolean isWarmingUp(FileMetadata file) {
+        return false;
+    }
+
     /** Counts {@code fraction} of the recent reads of a merge's open input as reads of its open output too. */
     default void inheritReads(FileMetadata input, FileMetadata output, double fraction) {}
 

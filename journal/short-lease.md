@@ -1,0 +1,46 @@
+# A short lease for busy nodes, and a takeover without the replay's wait
+
+## Problem
+
+A node that failed at the sale's peak stalled queries for 6 s and writes for 2 s. The [earlier trace](node-failover.md) explained 3.5 s of that.
+
+## Where the time went
+
+`flash-sale-failover.json` at half its size, on 16 cores, with a log line at each step. The killed node led the log. Its successors' cores were saturated.
+
+| Seconds after the kill | Step |
+|---|---|
+| 0.5 | The successors have opened the shards. They then do nothing with them |
+| 0.95 | A new leader serves |
+| 2.5 | The lease is revoked |
+| 2.9 | The shards are claimed |
+| 3.0 | The leader has read 1,230 slots, in 26 sequential batches. Until then [no owner got a row](bugs/surviving-owners-wait-for-long-replay.md) |
+| 3.1 to 4.5 | The shards are served |
+| 5.9 and later | Their visibility is resolved. Until then a node admits one scan for each processor, and each scan resolves a page of every file |
+| 7.9 | The last waiting scan ends |
+
+The guess that the 1 MiB for each shard and fetch was a limit was wrong: a replay takes 0.1 s once the leader has the sections.
+
+## The lease
+
+A silent owner's room lasts about 1.3 s at this rate, so every further second of the lease stops all writes, and their burst is then refused.
+
+| Option | Verdict |
+|---|---|
+| A short lease for every node | Three more PUTs a second, $39 a month, for idle nodes too. Not built |
+| Claims without a revocation, fenced only by the manifest and the attachment | No request, but it changes what pins and the sender check rely on. Not built |
+| A lease that a peer grants | No request, but a second lease protocol. Not built |
+| **0.75 s, while the node's room would not last through the default lease** | Chosen. About 1% of such a node's request price |
+
+The first version made reads check the short lease, so a store stall of 0.5 s would have stopped them. They need no lease to be right: the leader
+delivers nothing after a successor's `OPEN`, and the successor deletes no file for 8 s. They keep the default timeout, and the more frequent renewals
+raise the stall that they survive from 1.4 s to 2.1 s.
+
+The price is that a busy process that stalls for about a second loses its shards, where it had 1.6 to 3.1 s. A slow store alone revokes nothing, because
+the node must also miss nine probes in a row. With five, a stall of 0.75 s was enough. A process that has survived a stall of 0.6 s returns to the default lease for 20 s.
+
+## The replay
+
+- A leader keeps sections until they are flushed, so a takeover reads no slot unless the leader has changed.
+- A new leader reads from both ends of the missing range. The first version alternated one reader between short and long replays, and each batch still took 0.1 s.
+- The successor caches the key indexes and resolves the visibility while the lease runs out.
