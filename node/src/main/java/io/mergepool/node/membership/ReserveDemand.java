@@ -55,12 +55,16 @@ final class ReserveDemand {
                 : OptionalInt.of(lastNanosByNeededPercent.lastKey());
     }
 
-    /** A backlog that a takeover has put above the limits gets the default reserve, whose shares leave room for other tenants. */
+    /**
+     * A backlog that a takeover has put above the limits gets the default reserve, whose shares leave room for other tenants. Rounding
+     * and the rows in flight can put it less than a step above the admission limit.
+     */
     private static int computeUrgentPercent(Collection<Double> fractions) {
-        int percent = computePercent(fractions);
-        return 100 * Collections.max(fractions) > percent || 100 * sumFractions(fractions) > 100 - percent
+        int exposedPercent = STEP_PERCENT * (int) Math.ceil(100 * Collections.max(fractions) / STEP_PERCENT);
+        int percent = Math.max(computePercent(fractions), exposedPercent);
+        return 100 * sumFractions(fractions) > 100 - percent + STEP_PERCENT
                 ? ReserveClaims.DEFAULT_PERCENT
-                : percent;
+                : Math.min(percent, ReserveClaims.DEFAULT_PERCENT);
     }
 
     private static int computePercent(Collection<Double> fractions) {
