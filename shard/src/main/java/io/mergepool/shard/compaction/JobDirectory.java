@@ -29,6 +29,7 @@ public final class JobDirectory {
     private static final int MAX_REMEMBERED_REPORT_COUNT = 4096;
 
     final RangeStagger stagger = new RangeStagger();
+    final RunMergeThrottle runMergeThrottle = new RunMergeThrottle();
 
     private final HostContext context;
     private final NodeLease lease;

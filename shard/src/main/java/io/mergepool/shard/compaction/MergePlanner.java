@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /** Gathers the inputs of {@link MergePolicy} for one shard and turns its plans into jobs. */
@@ -47,6 +48,14 @@ public final class MergePlanner {
 
     private static final Duration CANCELLATION_DELAY = Duration.ofSeconds(10);
 
+    private static final Set<MergePolicy.Trigger> THROTTLED_TRIGGERS = Set.of(
+            MergePolicy.Trigger.SIZE_TIER,
+            MergePolicy.Trigger.DEAD_ROWS,
+            MergePolicy.Trigger.STAGGER,
+            MergePolicy.Trigger.HOT_SPOT,
+            MergePolicy.Trigger.IDLE);
+    private static final Duration MAX_THROTTLE_DELAY = Duration.ofSeconds(20);
+
     private final HostContext context;
     private final MergePolicyConfiguration configuration;
     private final OwnedShard shard;
@@ -66,6 +75,11 @@ public final class MergePlanner {
     private long lastPlanningNanos;
     private long lastRunPlanningNanos;
     private long resumeNanos;
+
+    /** Since when each planning of runs has left out a merge because of the node's {@link RunMergeThrottle}. */
+    private OptionalLong throttleStartNanos = OptionalLong.empty();
+
+    private boolean hasThrottledPlan;
 
     /** Whether no planning has included runs since the last table edit. */
     private boolean isPlanningAfterEditDue;
@@ -174,8 +188,12 @@ public final class MergePlanner {
         }
         if (includesRuns && countJobs(false) < MAX_RUN_JOB_COUNT) {
             lastRunPlanningNanos = lastPlanningNanos;
+            hasThrottledPlan = false;
             planStaggeredMerge();
             addRunJobs(createPolicy().selectRunMerges(captureState()));
+            if (!hasThrottledPlan) {
+                throttleStartNanos = OptionalLong.empty();
+            }
             Set<String> unindexedNames = shard.getTable().getUnindexedFileNames();
             if (!unindexedNames.isEmpty()) {
                 addRunJobs(createPolicy()
@@ -216,10 +234,28 @@ public final class MergePlanner {
     private void addRunJobs(List<MergePolicy.Plan> plans) {
         for (MergePolicy.Plan plan : plans) {
             if (countJobs(false) < MAX_RUN_JOB_COUNT
-                    && (!plan.isDeferrable() || jobs.sumTenantDeferredBytes() < configuration.rangeBytes())) {
+                    && (!plan.isDeferrable() || jobs.sumTenantDeferredBytes() < configuration.rangeBytes())
+                    && !isThrottled(plan)) {
                 jobs.addJob(plan);
             }
         }
+    }
+
+    /** Each further run slows the shard's key searches, so their number ends a delay too. */
+    private boolean isThrottled(MergePolicy.Plan plan) {
+        if (!THROTTLED_TRIGGERS.contains(plan.trigger()) || isPlanningAfterEditDue || !jobs.isRunMergeLimitReached()) {
+            return false;
+        }
+        Set<String> busyNames = jobs.getJobFileNames();
+        List<FileMetadata> freeFiles = shard.getManifest().getFilesList().stream()
+                .filter(file -> !busyNames.contains(file.getName()))
+                .toList();
+        if (countExtraRuns(freeFiles) > configuration.maxRunCount()) {
+            return false;
+        }
+        throttleStartNanos = OptionalLong.of(throttleStartNanos.orElse(context.loop.getNanoTime()));
+        hasThrottledPlan = !context.hasElapsed(throttleStartNanos.getAsLong(), MAX_THROTTLE_DELAY);
+        return hasThrottledPlan;
     }
 
     private long countJobs(boolean isDeltaMerge) {

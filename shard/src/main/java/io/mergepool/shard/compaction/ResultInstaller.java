@@ -196,6 +196,7 @@ final class ResultInstaller {
     private void finishInstall(MergeJob job) {
         context.metrics.installDuration.record(
                 context.loop.getNanoTime() - job.times.reportNanos, TimeUnit.NANOSECONDS);
+        jobs.recordInstall(job);
         LOGGER.debug("Installed {}", jobs.describeJob(job));
         jobs.removeJob(job);
         shard.getCollector().addCandidates(KeyRanges.getNames(job.inputs));

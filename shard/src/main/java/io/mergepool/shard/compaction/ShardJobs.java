@@ -143,6 +143,26 @@ public final class ShardJobs {
                 .sum();
     }
 
+    void recordInstall(MergeJob job) {
+        if (job.isDeltaMerge()) {
+            long nowNanos = context.loop.getNanoTime();
+            directory.runMergeThrottle.recordDeltaMerge(nowNanos - job.creationNanos, nowNanos);
+        }
+    }
+
+    /** Returns whether the node has as many merges of runs as its {@link RunMergeThrottle} allows. */
+    boolean isRunMergeLimitReached() {
+        int jobLimit = directory.runMergeThrottle.computeJobLimit(backlog.getFraction());
+        return jobLimit < Integer.MAX_VALUE
+                && directory
+                                .streamJobOwners()
+                                .flatMap(owner -> owner.getJobs().stream())
+                                .filter(job -> !job.isDeltaMerge() && !job.isBulkSort() && !isSuspended(job))
+                                .limit(jobLimit)
+                                .count()
+                        == jobLimit;
+    }
+
     /** A deferred job has no urgency, so the pool preempts it for its tenant's delta merges. */
     private boolean isDeferred(MergeJob job) {
         return job.isDeferrable && !context.hasElapsed(job.creationNanos, MAX_DEFERRAL);
