@@ -93,6 +93,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [A node's busiest thread, and its CPU for each row](node-cpu.md)
 - [A node's latency and CPU in the large sale](sale-latency.md)
 - [The bytes that a sale moves through the store](store-bytes.md)
+- [The blob server's disk under a full sale](disk-priorities.md)
 - [Write latency in the flash sale](write-latency.md)
 - [Thread scheduling and hand-offs on the request path](thread-scheduling.md)
 - [Isolation for aggregations that never repeat](unrepeated-aggregations.md)

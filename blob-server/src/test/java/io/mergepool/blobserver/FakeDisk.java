@@ -11,6 +11,7 @@ import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +23,10 @@ public final class FakeDisk implements BodyFiles.FileOpener {
     private final Map<Path, byte[]> syncedContents = new ConcurrentHashMap<>();
     private volatile List<Path> syncedEntries = List.of();
     public volatile boolean isFull;
+
+    /** For each key, the file that a read without direct I/O gets instead, as from a page cache that differs from the disk. */
+    public final Map<Path, Path> cachedFiles = new ConcurrentHashMap<>();
+
     /** Runs before each sync. */
     public volatile Runnable syncListener = () -> {};
 
@@ -30,7 +35,8 @@ public final class FakeDisk implements BodyFiles.FileOpener {
 
     @Override
     public FileChannel openChannel(Path path, Set<OpenOption> options) throws IOException {
-        return new RecordingChannel(path, options);
+        boolean isCachedRead = options.equals(Set.of(StandardOpenOption.READ));
+        return new RecordingChannel(isCachedRead ? cachedFiles.getOrDefault(path, path) : path, options);
     }
 
     /** Writes the files as a power loss would leave them. */

@@ -293,8 +293,8 @@ public final class BodyFiles {
         }
     }
 
-    FileChannel openForWriting(BodyFile file) throws IOException {
-        Set<OpenOption> options = createOptions(StandardOpenOption.WRITE);
+    FileChannel openForWriting(BodyFile file, boolean usesPageCache) throws IOException {
+        Set<OpenOption> options = createOptions(StandardOpenOption.WRITE, usesPageCache);
         if (!file.isDurable()) {
             options.add(StandardOpenOption.CREATE_NEW);
         }
@@ -302,8 +302,9 @@ public final class BodyFiles {
     }
 
     /** Fills the pages of {@code chunk} from {@code position}, or up to the end of the file. */
-    void readPages(BodyFile file, long position, ByteBuf chunk) throws IOException {
-        try (FileChannel channel = opener.openChannel(getPath(file), createOptions(StandardOpenOption.READ))) {
+    void readPages(BodyFile file, long position, ByteBuf chunk, boolean usesPageCache) throws IOException {
+        try (FileChannel channel =
+                opener.openChannel(getPath(file), createOptions(StandardOpenOption.READ, usesPageCache))) {
             ByteBuffer pages = Chunks.getPages(chunk);
             int readCount = 1;
             while (readCount > 0 && pages.hasRemaining() && pages.position() % Chunks.PAGE_BYTES == 0) {
@@ -313,9 +314,9 @@ public final class BodyFiles {
         }
     }
 
-    private Set<OpenOption> createOptions(OpenOption mode) {
+    private Set<OpenOption> createOptions(OpenOption mode, boolean usesPageCache) {
         Set<OpenOption> options = new HashSet<>(List.of(mode));
-        if (isDirectIoSupported) {
+        if (isDirectIoSupported && !usesPageCache) {
             options.add(DIRECT_IO);
         }
         return options;

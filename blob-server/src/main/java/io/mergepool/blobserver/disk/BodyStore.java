@@ -8,7 +8,6 @@ import io.mergepool.blobserver.disk.BodyFiles.BodyFile;
 import io.mergepool.blobserver.disk.ReplicaMap.Replica;
 import io.mergepool.blobserver.disk.ReplicaMap.SharedFile;
 import io.mergepool.blobserver.raft.ObjectIndex;
-import io.mergepool.common.ThreadScheduling;
 import io.mergepool.protocol.blob.BodyId;
 import io.mergepool.store.LifoExecutor;
 import io.mergepool.store.TransferClass;
@@ -35,17 +34,13 @@ import org.slf4j.LoggerFactory;
 /**
  * This server's replicas. Every read verifies checksums, and a replica that fails is marked for repair. It stays until
  * then, because its other blocks may be the only intact ones. Latency-critical bodies of one chunk share segments, and
- * the others have a file each. Latency-critical I/O has its own threads and bypasses the
- * {@link BulkIoLimiter}. Thread-safe.
+ * the others have a file each. Latency-critical I/O has its own threads, and the rest passes a
+ * {@link BulkIoQueue}. Thread-safe.
  */
 public final class BodyStore implements Closeable {
 
     private static final Logger LOG = LoggerFactory.getLogger(BodyStore.class);
     private static final int CRITICAL_THREAD_COUNT = 16;
-    private static final int BULK_THREAD_COUNT = 3;
-    /** Delta files and their merges, on which a node's backlog waits, do not queue behind larger files or reads. */
-    private static final long MAX_SHORT_WRITE_BYTES = 8 << 20;
-
     private static final int MAX_QUEUED_TASK_COUNT = 1_000_000;
     private static final int MAX_SHARED_RECORD_BYTES = BodyHeader.LENGTH + Chunks.MAX_CHUNK_BYTES;
     private static final Duration CLEANUP_INTERVAL = Duration.ofMillis(200);
@@ -55,13 +50,10 @@ public final class BodyStore implements Closeable {
     private final BodyFiles files;
     private final ReplicaMap replicas;
     private final SegmentWriter segmentWriter;
-    private final BulkIoLimiter limiter = new BulkIoLimiter();
     private final LifoExecutor criticalExecutor =
             new LifoExecutor(Threads.createFactory("blob-disk"), CRITICAL_THREAD_COUNT, MAX_QUEUED_TASK_COUNT);
-    private final LifoExecutor bulkWriteExecutor = createBulkExecutor("blob-bulk-write");
-    private final BulkIoLimiter shortWriteLimiter = new BulkIoLimiter();
-    private final LifoExecutor shortWriteExecutor = createBulkExecutor("blob-short-write");
-    private final LifoExecutor bulkReadExecutor = createBulkExecutor("blob-bulk-read");
+    private final BulkIoQueue bulkWrites = new BulkIoQueue("blob-bulk-write", System::nanoTime);
+    private final BulkIoQueue bulkReads = new BulkIoQueue("blob-bulk-read", System::nanoTime);
     private final ScheduledExecutorService cleanupScheduler = Threads.createScheduler("blob-cleanup");
     private final Counter corruptReplicaCounter;
 
@@ -79,13 +71,6 @@ public final class BodyStore implements Closeable {
             files.deleteExpiredFiles();
             compactSegments(COMPACTION_DELAY);
         });
-    }
-
-    private static LifoExecutor createBulkExecutor(String name) {
-        return new LifoExecutor(
-                ThreadScheduling.createBackgroundFactory(Threads.createFactory(name)),
-                BULK_THREAD_COUNT,
-                MAX_QUEUED_TASK_COUNT);
     }
 
     /**
@@ -123,7 +108,7 @@ public final class BodyStore implements Closeable {
     private boolean hasWrittenHeader(BodyFile file) throws IOException {
         ByteBuf page = Chunks.allocateChunk(BodyHeader.LENGTH);
         try {
-            files.readPages(file, 0, page);
+            files.readPages(file, 0, page, /* usesPageCache= */ false);
             return page.forEachByte(value -> value == 0) >= 0;
         } finally {
             page.release();
@@ -134,7 +119,7 @@ public final class BodyStore implements Closeable {
     private @Nullable Replica findRecord(SharedFile sharedFile, long offset, int length) throws IOException {
         ByteBuf pages = Chunks.allocateChunk(length);
         try {
-            files.readPages(sharedFile.getFile(), offset, pages);
+            files.readPages(sharedFile.getFile(), offset, pages, /* usesPageCache= */ false);
             for (int position = 0; position + BodyHeader.LENGTH <= pages.writerIndex(); position += BodyHeader.LENGTH) {
                 long bodyOffset = offset + position + BodyHeader.LENGTH;
                 Optional<BodyHeader> header = BodyHeader.decode(
@@ -176,18 +161,24 @@ public final class BodyStore implements Closeable {
     }
 
     public BodyWriter createWriter(BodyId id, long sizeBytes, TransferClass transferClass) {
+        return createWriter(id, sizeBytes, transferClass, /* expectsReads= */ false);
+    }
+
+    /**
+     * Starts a replica. If it is a data file and {@code expectsReads}, it also stays in the page cache: an owner and then a merge read
+     * nearly every one, which would be two fifths of the disk's traffic. See journal/disk-priorities.md.
+     */
+    public BodyWriter createWriter(BodyId id, long sizeBytes, TransferClass transferClass, boolean expectsReads) {
         boolean isLatencyCritical = transferClass.isLatencyCritical();
-        boolean isShort = sizeBytes <= MAX_SHORT_WRITE_BYTES;
-        LifoExecutor writeExecutor = isShort ? shortWriteExecutor : bulkWriteExecutor;
         return isLatencyCritical && sizeBytes <= Chunks.MAX_CHUNK_BYTES
                 ? segmentWriter.createWriter(id, sizeBytes, transferClass)
                 : new FileBodyWriter(
                         id,
                         sizeBytes,
                         files,
-                        isLatencyCritical ? criticalExecutor : writeExecutor,
+                        isLatencyCritical ? criticalExecutor : bulkWrites.createExecutor(sizeBytes),
                         replicas,
-                        isShort ? shortWriteLimiter : limiter,
+                        expectsReads && !isLatencyCritical,
                         transferClass);
     }
 
@@ -216,19 +207,30 @@ public final class BodyStore implements Closeable {
 
     /** Returns verified bytes, which the caller releases. Fails if this server has no intact replica. */
     public CompletableFuture<ByteBuf> readChunk(BodyId id, long offset, int length) {
+        return startRead(id, offset, length, /* allowsPageCache= */ true);
+    }
+
+    /** Like {@link #readChunk}, but reads the disk itself. */
+    public CompletableFuture<Void> verifyChunk(BodyId id, long offset, int length) {
+        return startRead(id, offset, length, /* allowsPageCache= */ false).thenAccept(ByteBuf::release);
+    }
+
+    private CompletableFuture<ByteBuf> startRead(BodyId id, long offset, int length, boolean allowsPageCache) {
         Replica replica = replicas.getReplica(id);
         if (replica == null) {
             return failedFuture(createMissingError(id));
         }
-        boolean isSmall = !TransferClass.isLarge(length);
         return CompletableFuture.supplyAsync(
-                () -> readCurrentReplica(id, offset, length), isSmall ? criticalExecutor : bulkReadExecutor);
+                () -> readCurrentReplica(id, offset, length, allowsPageCache),
+                TransferClass.isLarge(length)
+                        ? bulkReads.createExecutor(replica.header().getSizeBytes())
+                        : criticalExecutor);
     }
 
     /** Repeats the read if a compaction or a repair has replaced the replica meanwhile. */
-    private ByteBuf readCurrentReplica(BodyId id, long offset, int length) {
+    private ByteBuf readCurrentReplica(BodyId id, long offset, int length, boolean allowsPageCache) {
         for (Replica replica = replicas.getReplica(id); replica != null; replica = replicas.getReplica(id)) {
-            ByteBuf bytes = readVerifiedRange(replica, offset, length);
+            ByteBuf bytes = readVerifiedRange(replica, offset, length, allowsPageCache && replica.isInPageCache());
             if (replicas.isCurrent(replica)) {
                 if (bytes == null) {
                     break;
@@ -240,8 +242,12 @@ public final class BodyStore implements Closeable {
         throw createMissingError(id);
     }
 
-    /** Returns null, and marks the replica as corrupt, if the bytes are damaged or missing. */
     private @Nullable ByteBuf readVerifiedRange(Replica replica, long offset, int length) {
+        return readVerifiedRange(replica, offset, length, /* usesPageCache= */ false);
+    }
+
+    /** Returns null, and marks the replica as corrupt, if the bytes on the disk are damaged or missing. */
+    private @Nullable ByteBuf readVerifiedRange(Replica replica, long offset, int length, boolean usesPageCache) {
         BodyHeader header = replica.header();
         Objects.checkFromIndexSize(offset, length, header.getSizeBytes());
         int blockBytes = BodyHeader.computeBlockBytes(header.getSizeBytes());
@@ -250,12 +256,13 @@ public final class BodyStore implements Closeable {
         int blocksLength = (int) (endOffset - startOffset);
         ByteBuf blocks = Chunks.allocateChunk(blocksLength);
         try {
-            limiter.runTask(
-                    !TransferClass.isLarge(length),
-                    () -> files.readPages(
-                            replica.getFile(), replica.fileOffset() + BodyHeader.LENGTH + startOffset, blocks));
+            files.readPages(
+                    replica.getFile(), replica.fileOffset() + BodyHeader.LENGTH + startOffset, blocks, usesPageCache);
             if (blocks.readableBytes() < blocksLength
                     || !header.verifyBlocks(blocks.writerIndex(blocksLength), startOffset)) {
+                if (usesPageCache) {
+                    return readVerifiedRange(replica, offset, length);
+                }
                 markCorrupt(replica, "checksum mismatch at offset=" + startOffset);
             } else {
                 return blocks.retainedSlice((int) (offset - startOffset), length);
@@ -311,9 +318,8 @@ public final class BodyStore implements Closeable {
         cleanupScheduler.close();
         segmentWriter.close();
         criticalExecutor.close();
-        shortWriteExecutor.close();
-        bulkWriteExecutor.close();
-        bulkReadExecutor.close();
+        bulkWrites.close();
+        bulkReads.close();
         files.deleteReleasedFiles(Duration.ZERO);
     }
 }

@@ -3,8 +3,10 @@ package io.mergepool.blobserver.disk;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Range;
 import io.mergepool.blobserver.S3Error;
 import io.mergepool.blobserver.disk.BodyFiles.BodyFile;
+import io.mergepool.common.FileWriteback;
 import io.mergepool.protocol.blob.BodyId;
 import io.mergepool.store.TransferClass;
 import io.netty.buffer.ByteBuf;
@@ -12,6 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +25,7 @@ final class FileBodyWriter implements BodyWriter {
     private final BodyFiles files;
     private final Executor executor;
     private final ReplicaMap replicas;
-    private final BulkIoLimiter limiter;
+    private final boolean usesPageCache;
     private final TransferClass transferClass;
     private final BodyHeader.Builder headerBuilder;
     private CompletableFuture<Void> lastWrite = completedFuture(null);
@@ -37,9 +40,9 @@ final class FileBodyWriter implements BodyWriter {
             BodyFiles files,
             Executor executor,
             ReplicaMap replicas,
-            BulkIoLimiter limiter,
+            boolean usesPageCache,
             TransferClass transferClass) {
-        this.limiter = limiter;
+        this.usesPageCache = usesPageCache;
         this.transferClass = transferClass;
         this.sizeBytes = sizeBytes;
         this.files = files;
@@ -84,14 +87,18 @@ final class FileBodyWriter implements BodyWriter {
             if (offset == 0) {
                 file = files.allocateUploadFile(BodyHeader.computeRecordBytes(sizeBytes), transferClass);
                 unwrittenBytes = BodyHeader.computeRecordBytes(sizeBytes);
-                channel = files.openForWriting(file);
+                channel = files.openForWriting(file, usesPageCache);
             }
-            limiter.runTask(transferClass.isLatencyCritical(), () -> {
-                writePages(Chunks.getPages(chunk), BodyHeader.LENGTH + offset);
-                if (offset + chunk.readableBytes() == sizeBytes) {
-                    completeFile(expectedChecksum);
-                }
-            });
+            long position = BodyHeader.LENGTH + offset;
+            writePages(Chunks.getPages(chunk), position);
+            if (offset + chunk.readableBytes() == sizeBytes) {
+                completeFile(expectedChecksum);
+            } else if (usesPageCache) {
+                // The final sync would otherwise put the whole body into the disk's queue at once.
+                FileWriteback.writeRanges(
+                        files.getPath(requireNonNull(file)),
+                        List.of(Range.closedOpen(position, position + chunk.readableBytes())));
+            }
         } catch (IOException error) {
             throw BodyFiles.convertWriteError(error);
         }
@@ -113,7 +120,7 @@ final class FileBodyWriter implements BodyWriter {
         file = null;
         channel = null;
         ReplicaMap.SharedFile sharedFile = new ReplicaMap.SharedFile(completedFile);
-        replicas.addReplica(new ReplicaMap.Replica(sharedFile, 0, header));
+        replicas.addReplica(new ReplicaMap.Replica(sharedFile, 0, header, usesPageCache));
         replicas.sealFile(sharedFile, false);
     }
 

@@ -13,8 +13,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The location of each replica. Frees a file when it is sealed and its last replica is gone. Thread-safe. */
 final class ReplicaMap {
-    /** @param fileOffset the position of the header */
-    record Replica(SharedFile sharedFile, long fileOffset, BodyHeader header) {
+    /**
+     * @param fileOffset the position of the header
+     * @param isInPageCache whether this process wrote the replica through the page cache, which may have evicted it since
+     */
+    record Replica(SharedFile sharedFile, long fileOffset, BodyHeader header, boolean isInPageCache) {
+        Replica(SharedFile sharedFile, long fileOffset, BodyHeader header) {
+            this(sharedFile, fileOffset, header, false);
+        }
+
         BodyFile getFile() {
             return sharedFile.file;
         }

@@ -142,7 +142,7 @@ final class SegmentWriter implements AutoCloseable {
                 Chunks.roundUpToPage(Math.min(MAX_SEGMENT_BYTES, files.getMaxStoredBytes() / MIN_SEGMENTS_PER_LIMIT));
         BodyFile file = files.allocateFile(Math.max(segmentBytes, append.getRecordBytes()), append.transferClass());
         try {
-            segment = new Segment(file, new SharedFile(file), files.openForWriting(file));
+            segment = new Segment(file, new SharedFile(file), files.openForWriting(file, /* usesPageCache= */ false));
         } catch (IOException error) {
             files.deleteFile(file);
             throw error;

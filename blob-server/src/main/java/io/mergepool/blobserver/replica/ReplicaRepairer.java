@@ -16,7 +16,6 @@ import io.mergepool.store.TransferClass;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.netty.buffer.ByteBuf;
 import java.io.Closeable;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -189,9 +188,8 @@ public final class ReplicaRepairer implements Closeable {
                         offset < body.getSizeBytes() && bodies.containsBody(body.getId());
                         offset += Chunks.MAX_CHUNK_BYTES) {
                     int length = Chunks.computeChunkLength(offset, body.getSizeBytes());
-                    bodies.readChunk(body.getId(), offset, length)
-                            .thenApply(ByteBuf::release)
-                            .exceptionally(_ -> false)
+                    bodies.verifyChunk(body.getId(), offset, length)
+                            .exceptionally(_ -> null)
                             .join();
                     Thread.sleep(Duration.ofSeconds(Math.max(length, MIN_SCRUB_COST_BYTES))
                             .dividedBy(SCRUB_BYTES_PER_SECOND));

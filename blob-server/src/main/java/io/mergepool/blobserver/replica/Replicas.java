@@ -68,7 +68,8 @@ public final class Replicas {
                 config,
                 Body.newBuilder().setId(id).setSizeBytes(sizeBytes).build(),
                 transferClass,
-                bodies.createWriter(id, sizeBytes, transferClass),
+                // A client sends the reads of a key to the server that received it.
+                bodies.createWriter(id, sizeBytes, transferClass, /* expectsReads= */ true),
                 ranked);
     }
 

@@ -2,12 +2,14 @@ package io.mergepool.blobserver.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThatCode;
 
 import com.google.common.primitives.Bytes;
 import io.mergepool.blobserver.BlobServerConfig;
 import io.mergepool.blobserver.FakeDisk;
 import io.mergepool.blobserver.ObjectStoreContract;
 import io.mergepool.blobserver.S3Error;
+import io.mergepool.common.DirectIo;
 import io.mergepool.protocol.blob.BodyId;
 import io.mergepool.store.ObjectChecksums;
 import io.mergepool.store.TransferClass;
@@ -26,9 +28,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -65,7 +65,10 @@ public final class BodyStoreTest {
             BodyStore store, int sizeBytes, int writtenBytes, boolean isLatencyCritical) {
         byte[] bytes = ObjectStoreContract.createBytes(sizeBytes);
         BodyWriter writer = store.createWriter(
-                createId(sizeBytes), sizeBytes, isLatencyCritical ? TransferClass.CRITICAL : TransferClass.BULK);
+                createId(sizeBytes),
+                sizeBytes,
+                isLatencyCritical ? TransferClass.CRITICAL : TransferClass.BULK,
+                /* expectsReads= */ true);
         CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
         for (int offset = 0; offset < writtenBytes; offset += Chunks.MAX_CHUNK_BYTES) {
             int length = Chunks.computeChunkLength(offset, sizeBytes);
@@ -308,28 +311,24 @@ public final class BodyStoreTest {
         }
     }
 
-    @Test
-    void completesShortWriteWhileLongOnesBlockAllTheirThreads() throws Exception {
-        CountDownLatch blockedWrites = new CountDownLatch(3);
-        CompletableFuture<Void> release = new CompletableFuture<>();
-        disk.writeListener = () -> {
-            if (Thread.currentThread().getName().startsWith("blob-bulk-write")) {
-                blockedWrites.countDown();
-                release.join();
-            }
-        };
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsPageCacheButJudgesReplicaByDisk(boolean isDiskDamaged, @TempDir Path cacheDirectory) throws IOException {
         try (BodyStore store = openStore()) {
-            try {
-                for (int index = 0; index < 3; index++) {
-                    var _ = startWrite(store, 9_000_000 + index, Chunks.MAX_CHUNK_BYTES, false);
-                }
-                blockedWrites.await();
+            startWrite(store, 300_000, 300_000, false).join();
+            Path file = directory.resolve("0");
+            assumeThatCode(() -> FileChannel.open(file, DirectIo.OPEN_OPTION).close())
+                    .doesNotThrowAnyException();
+            Path cachedFile = Files.copy(file, cacheDirectory.resolve("0"));
+            disk.cachedFiles.put(file, cachedFile);
+            flipByte(isDiskDamaged ? file : cachedFile, BodyHeader.LENGTH);
 
-                startWrite(store, 300_000, 300_000, false).get(1, TimeUnit.MINUTES);
-            } finally {
-                release.complete(null);
-            }
             assertHasBody(store, 300_000);
+            store.verifyChunk(createId(300_000), 0, 300_000)
+                    .exceptionally(_ -> null)
+                    .join();
+
+            assertThat(store.containsBody(createId(300_000))).isEqualTo(!isDiskDamaged);
         }
     }
 

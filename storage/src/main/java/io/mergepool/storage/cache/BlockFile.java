@@ -1,7 +1,10 @@
 package io.mergepool.storage.cache;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import com.google.common.hash.HashCode;
 import com.sun.management.OperatingSystemMXBean;
+import io.mergepool.common.FileWriteback;
 import io.mergepool.format.RangeBatch;
 import io.mergepool.format.encoding.Bytes;
 import io.mergepool.format.key.Keys;
@@ -100,7 +103,7 @@ final class BlockFile implements AutoCloseable {
         }
         blocks = openChannel(directory.resolve("blocks"));
         directChannel = openDirectChannel(directory.resolve("blocks"));
-        writeback = SlotSyncer.IS_SUPPORTED ? createWriteback(directory.resolve("blocks")) : null;
+        writeback = FileWriteback.IS_SUPPORTED ? createWriteback(directory.resolve("blocks")) : null;
         long mappedBytes = Math.min(maxBytes, Math.min(fileStore.getTotalSpace(), MAX_MAPPED_BYTES)) & -BLOCK_BYTES;
         long sizeBytes = Math.min(blocks.size(), mappedBytes);
         mapping = blocks.map(FileChannel.MapMode.READ_ONLY, 0, mappedBytes, Arena.ofAuto());
@@ -115,11 +118,20 @@ final class BlockFile implements AutoCloseable {
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         return new PacedWriteback(
                 countBlocks(Math.min(MAX_DIRTY_BYTES, (long) (MAX_DIRTY_MEMORY_FRACTION * (double) memoryBytes))),
-                slots -> SlotSyncer.syncSlots(path, slots),
+                slots -> writeSlotsBack(path, slots),
                 Executors.newCachedThreadPool(Thread.ofPlatform()
                         .name("block-cache-writeback")
                         .daemon()
                         .factory()));
+    }
+
+    static void writeSlotsBack(Path path, RangeSet<Integer> slots) {
+        FileWriteback.writeRanges(
+                path,
+                slots.asRanges().stream()
+                        .map(range ->
+                                Range.closedOpen(getOffset(range.lowerEndpoint()), getOffset(range.upperEndpoint())))
+                        .toList());
     }
 
     private static FileChannel openChannel(Path path) throws IOException {

@@ -57,8 +57,8 @@ final class PacedWritebackTest {
     void syncsSlotsBeyondTheEndAndOfDeletedFile(@TempDir Path directory) throws IOException {
         Path file = Files.write(directory.resolve("blocks"), new byte[2 * BlockFile.BLOCK_BYTES]);
 
-        SlotSyncer.syncSlots(file, ImmutableRangeSet.of(Range.closedOpen(1, 5)));
-        SlotSyncer.syncSlots(directory.resolve("deleted"), ImmutableRangeSet.of(Range.closedOpen(0, 1)));
+        BlockFile.writeSlotsBack(file, ImmutableRangeSet.of(Range.closedOpen(1, 5)));
+        BlockFile.writeSlotsBack(directory.resolve("deleted"), ImmutableRangeSet.of(Range.closedOpen(0, 1)));
 
         assertThat(file).hasSize(2 * BlockFile.BLOCK_BYTES);
     }

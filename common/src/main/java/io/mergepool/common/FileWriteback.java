@@ -1,21 +1,21 @@
-package io.mergepool.storage.cache;
+package io.mergepool.common;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 
-/** Writes slots to the disk with Linux's sync_file_range, which unlike fsync flushes neither the journal nor the disk's cache. */
-final class SlotSyncer {
-    static final boolean IS_SUPPORTED = System.getProperty("os.name").equals("Linux");
+/** Writes dirty pages to the disk with Linux's sync_file_range, which unlike fsync flushes neither the journal nor the disk's cache. */
+public final class FileWriteback {
+    public static final boolean IS_SUPPORTED = System.getProperty("os.name").equals("Linux");
 
     private static final int O_RDONLY = 0;
     private static final int SYNC_FILE_RANGE_WRITE = 2;
@@ -35,18 +35,26 @@ final class SlotSyncer {
         }
     }
 
-    private SlotSyncer() {}
+    private FileWriteback() {}
 
-    /** Blocks. After an error of a system call the slots stay dirty, and the kernel writes them later. */
-    static void syncSlots(Path file, RangeSet<Integer> slots) {
+    /**
+     * Blocks, and makes nothing durable. Ignores the errors of system calls, which an fsync through a descriptor that was already
+     * open still reports. Does nothing unless {@link #IS_SUPPORTED}.
+     *
+     * @param byteRanges closed-open
+     */
+    public static void writeRanges(Path file, Collection<Range<Long>> byteRanges) {
+        if (!IS_SUPPORTED) {
+            return;
+        }
         try (Arena arena = Arena.ofConfined()) {
             int descriptor = (int) Libc.OPEN.invokeExact(arena.allocateFrom(file.toString()), O_RDONLY);
             for (int flags : List.of(SYNC_FILE_RANGE_WRITE, SYNC_FILE_RANGE_WAIT_AFTER)) {
-                for (Range<Integer> range : slots.asRanges()) {
+                for (Range<Long> range : byteRanges) {
                     Libc.SYNC_FILE_RANGE.invokeExact(
                             descriptor,
-                            BlockFile.getOffset(range.lowerEndpoint()),
-                            BlockFile.getOffset(range.upperEndpoint() - range.lowerEndpoint()),
+                            range.lowerEndpoint().longValue(),
+                            range.upperEndpoint() - range.lowerEndpoint(),
                             flags);
                 }
             }
