@@ -21,6 +21,7 @@ public final class HostMetrics {
     public final Counter duplicateWrites;
     public final Counter mutationConflicts;
     public final Counter logBytes;
+    public final Counter assembledBytes;
     public final Counter headroomDemands;
     public final Counter commitRetries;
     public final Counter leaderTerms;
@@ -46,6 +47,7 @@ public final class HostMetrics {
         duplicateWrites = registry.counter("mergepool.duplicate.writes");
         mutationConflicts = registry.counter("mergepool.mutation.conflicts");
         logBytes = registry.counter("mergepool.wal.bytes");
+        assembledBytes = registry.counter("mergepool.wal.assembled.bytes");
         headroomDemands = registry.counter("mergepool.wal.headroom.demands");
         commitRetries = registry.counter("mergepool.wal.commit.retries");
         leaderTerms = registry.counter("mergepool.wal.leader.terms");

@@ -121,7 +121,7 @@ final class SimulatedNode {
         Supplier<CompletableFuture<LogResponse>> handler =
                 () -> leader.handlePeerCall(host.getNodeId(), leaderId, request);
         // A refusal proves that nothing was logged only because the transport delivers a call at most once.
-        return (request.hasCommit()
+        return (request.hasCommit() || request.hasSlotProposal()
                         ? cluster.network.callServerOnce(process, leader.process, handler)
                         : cluster.network.callServer(process, leader.process, handler))
                 .whenComplete((_, _) -> inFlightLogBytes -= request.getSerializedSize());
@@ -137,11 +137,20 @@ final class SimulatedNode {
 
     private CompletableFuture<LogResponse> handleLogRequest(String senderId, LogRequest request) {
         boolean isFenced = request.hasSenderLease() && cluster.bucketChecker.isRevoked(senderId);
+        if (request.hasSlotPlan()) {
+            simulator.recordEvent(
+                    "slot planned for assembler", request.getSlotPlan().getKeys(0));
+        }
+        if (request.getFetch().getPositionsList().stream().anyMatch(position -> position.getMissingEndSlot() > 0)) {
+            simulator.recordEvent("forwarded section missing", senderId);
+        }
         if (isFenced) {
             simulator.recordEvent("append of revoked node", senderId);
         }
         return host.handleLogRequest(request).thenApply(response -> {
-            simulator.checkInvariant(!isFenced, Invariant.NO_APPEND_OF_REVOKED_NODE, () -> senderId);
+            // An assembler returns a record without a check of its sender.
+            boolean isReturned = request.hasAssembledTerm() && response.hasRefusal();
+            simulator.checkInvariant(!isFenced || isReturned, Invariant.NO_APPEND_OF_REVOKED_NODE, () -> senderId);
             return response;
         });
     }
@@ -153,6 +162,7 @@ final class SimulatedNode {
                 : host.checkLeaseExists(nodeId).thenApply(hasLease -> {
                     if (hasLease) {
                         memberIds.add(nodeId);
+                        var _ = host.checkLease(nodeId, false);
                     }
                     return hasLease;
                 });

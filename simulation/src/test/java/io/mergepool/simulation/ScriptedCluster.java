@@ -145,6 +145,9 @@ final class ScriptedCluster {
     /** The {@code LogConfiguration.maxCapacityBytes} of the nodes that start from now on. */
     long leaderCapacityBytes = Long.MAX_VALUE;
 
+    /** The {@code LogConfiguration.assembly} of the nodes that start from now on. */
+    LogConfiguration.Assembly assembly = LogConfiguration.Assembly.DEFAULT;
+
     private boolean hasTable;
 
     ScriptedCluster() {
@@ -161,18 +164,23 @@ final class ScriptedCluster {
 
     ScriptedCluster(BacklogBound bound, TestTable table, RequestConfiguration requests) {
         cluster = new SimulatedCluster(
-                simulator, table, name -> createConfiguration(name, bound, requests, leaderCapacityBytes));
+                simulator, table, name -> createConfiguration(name, bound, requests, leaderCapacityBytes, assembly));
         owner = startNode("first");
         createShard(SHARD, "tenant");
     }
 
     /** Production timing, except that rows are flushed and their deltas submitted within seconds. */
     static ShardHostConfiguration createConfiguration(String name, BacklogBound bound) {
-        return createConfiguration(name, bound, RequestConfiguration.DEFAULT, Long.MAX_VALUE);
+        return createConfiguration(
+                name, bound, RequestConfiguration.DEFAULT, Long.MAX_VALUE, LogConfiguration.Assembly.DEFAULT);
     }
 
     private static ShardHostConfiguration createConfiguration(
-            String name, BacklogBound bound, RequestConfiguration requests, long leaderCapacityBytes) {
+            String name,
+            BacklogBound bound,
+            RequestConfiguration requests,
+            long leaderCapacityBytes,
+            LogConfiguration.Assembly assembly) {
         return new ShardHostConfiguration(
                 SimulatedCluster.GROUP_NAME,
                 name,
@@ -188,7 +196,8 @@ final class ScriptedCluster {
                         1000,
                         1L << 30,
                         Duration.ofSeconds(3),
-                        leaderCapacityBytes),
+                        leaderCapacityBytes,
+                        assembly),
                 JobConfiguration.DEFAULT,
                 new MergePolicyConfiguration(6, 12, 100, 1L << 30, 1L << 20, Duration.ZERO, Duration.ofDays(1)),
                 requests,

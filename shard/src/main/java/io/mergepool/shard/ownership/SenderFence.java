@@ -52,15 +52,20 @@ public final class SenderFence {
      * otherwise fails with UNAVAILABLE. It takes a store request only once {@code lease_nanos} have passed.
      */
     public CompletableFuture<Void> admitSender(SenderLease sender) {
-        if (SafetyRule.RECEIVER_REFUSES_REVOKED_SENDER.isRemoved()) {
+        if (admitsAtOnce(sender)) {
             return CompletableFuture.completedFuture(null);
         }
-        if (isRevoked(sender)) {
-            return CompletableFuture.failedFuture(createRevokedError(sender.getNodeId()));
-        }
-        return isWithin(sender, sender.getLeaseNanos()) || SafetyRule.EXPIRED_STAMP_REQUIRES_LEASE_READ.isRemoved()
-                ? CompletableFuture.completedFuture(null)
+        return isRevoked(sender)
+                ? CompletableFuture.failedFuture(createRevokedError(sender.getNodeId()))
                 : confirmStoredLease(sender.getNodeId());
+    }
+
+    /** Returns whether {@link #admitSender} would complete without a store request. */
+    public boolean admitsAtOnce(SenderLease sender) {
+        return SafetyRule.RECEIVER_REFUSES_REVOKED_SENDER.isRemoved()
+                || (!isRevoked(sender)
+                        && (isWithin(sender, sender.getLeaseNanos())
+                                || SafetyRule.EXPIRED_STAMP_REQUIRES_LEASE_READ.isRemoved()));
     }
 
     public boolean isPastDeadline(SenderLease sender) {

@@ -93,17 +93,36 @@ final class CommitAdmission {
         tryCommit(commit);
     }
 
-    /** Logs {@code commit}, refuses it or leaves it waiting. Every check is made in the task that logs it. */
-    private void tryCommit(PendingCommit commit) {
+    /** Returns a part of a ProposedCommit. Nobody reads its result. */
+    PendingCommit createProposedCommit(LogRequest request) {
+        PendingCommit commit =
+                new PendingCommit(request, index, new CompletableFuture<>(), ++lastDemandId, term.loop.getNanoTime());
+        commit.isProposed = true;
+        return commit;
+    }
+
+    /** Logs {@code records}, which have passed {@link #checkRecord} in this task, with their {@code rows}, or else logs nothing. */
+    boolean tryLogRows(List<PendingCommit> records, PendingCommit rows) {
+        CreditPolicy.Claim claim = credits.startClaim();
+        boolean isAdmitted = checkRecord(rows) && checkBatches(rows, claim) && rows.blockedBatches.isEmpty() && retries.hasCapacity(rows) && !isDelayedByIndexOrEdits(rows);
+        if (isAdmitted) {
+            records.forEach(record -> logCommit(record, claim));
+            logCommit(rows, claim);
+        }
+        return isAdmitted;
+    }
+
+    /** Returns false if {@code commit} is answered, or waits for something else than its shards or the log's capacity. */
+    boolean checkRecord(PendingCommit commit) {
         if (term.senderFence.isRevoked(commit.request.getSenderLease())
                 && SafetyRule.WAITING_RECORD_OF_REVOKED_SENDER_IS_REFUSED.isEnforced()) {
             refuseCommit(
                     commit,
                     new MergepoolException(ErrorCode.UNAVAILABLE, "The lease of the record's sender is revoked"));
-            return;
+            return false;
         }
         if (!checkNewRequest(commit) || !checkCatalog(commit)) {
-            return;
+            return false;
         }
         Optional<String> storeRefusal = term.findRefusal();
         if (storeRefusal.isPresent() && !commit.mayUseReserve()) {
@@ -111,17 +130,18 @@ final class CommitAdmission {
                     commit,
                     new MergepoolException(
                             ErrorCode.UNAVAILABLE, "The object store refuses writes: " + storeRefusal.get()));
-            return;
+            return false;
         }
         if (term.senderFence.isPastDeadline(commit.request.getSenderLease())
                 && SafetyRule.LEADER_CHECKS_DEADLINE.isEnforced()) {
             refuseCommit(commit, createRepeatError("its deadline has passed"));
-            return;
+            return false;
         }
-        if (!checkBulkStep(commit) || !checkConflicts(commit)) {
-            return;
-        }
-        CreditPolicy.Claim claim = credits.startClaim();
+        return checkBulkStep(commit) && checkConflicts(commit);
+    }
+
+    /** Lists the blocked batches of {@code commit}. Returns false if it is refused instead. */
+    private boolean checkBatches(PendingCommit commit, CreditPolicy.Claim claim) {
         commit.blockedBatches.clear();
         for (PendingCommit.Batch batch : commit.batches) {
             StreamShard shard = shards.get(batch.shardId);
@@ -130,7 +150,7 @@ final class CommitAdmission {
                 MergepoolException error = term.createRollbackError(pipeline.getOpenSlot(), shard);
                 stopWaiting(commit);
                 term.confirmDamage(() -> refuseCommit(commit, error));
-                return;
+                return false;
             }
             if (shard != null && shard.isPositionUnknown) {
                 term.rollbackCheck.readManifestPosition(shard, () -> handleOpenedShard(batch.shardId));
@@ -142,6 +162,15 @@ final class CommitAdmission {
             if (shard == null || isClosed || !tryAdmitBatch(batch, shard, claim)) {
                 commit.blockedBatches.add(batch);
             }
+        }
+        return true;
+    }
+
+    /** Logs {@code commit}, refuses it or leaves it waiting. Every check is made in the task that logs it. */
+    private void tryCommit(PendingCommit commit) {
+        CreditPolicy.Claim claim = credits.startClaim();
+        if (!checkRecord(commit) || !checkBatches(commit, claim)) {
+            return;
         }
         if (SafetyRule.RECORD_IS_LOGGED_WHOLE.isRemoved() && !commit.blockedBatches.isEmpty()) {
             addEntries(
@@ -204,6 +233,9 @@ final class CommitAdmission {
         CommitOutcome outcome = commit.repeatCheck.findOutcome();
         if (outcome == null || SafetyRule.LEADER_DROPS_REPEATS.isRemoved()) {
             return true;
+        }
+        if (commit.isProposed) {
+            return false;
         }
         term.host.metrics.duplicateWrites.increment();
         stopWaiting(commit);
@@ -371,7 +403,7 @@ final class CommitAdmission {
 
     /** Returns false if it has refused {@code commit} instead. */
     private boolean tryWait(PendingCommit commit, List<WaitCondition> conditions, boolean needsCapacity) {
-        boolean isWaiting = waitingCommits.tryAddCommit(commit);
+        boolean isWaiting = !commit.isProposed && waitingCommits.tryAddCommit(commit);
         if (isWaiting) {
             retries.setConditions(commit, conditions, needsCapacity);
         } else {
@@ -429,17 +461,13 @@ final class CommitAdmission {
     private void addEntries(PendingCommit commit, List<PendingCommit.Batch> batches, CreditPolicy.Claim claim) {
         for (PendingCommit.Batch batch : batches) {
             StreamShard shard = requireNonNull(batch.shard);
-            LogEntry.Builder builder = LogEntry.newBuilder();
+            LogEntry.Builder builder = CommitMessages.createEntry(batch.rows);
             if (batch.rows.hasBulk()) {
                 builder.setKind(LogEntry.Kind.BULK).setBulk(batch.rows.getBulk());
             } else {
                 commit.findSnapshot(batch).ifPresent(builder::setSnapshot);
             }
-            LogEntry entry = builder.setRowCount(batch.rows.getRowCount())
-                    .setRows(batch.rows.getRows())
-                    .setExpandedBytes(batch.rows.getExpandedBytes())
-                    .setHasGrant(batch.hasGrant())
-                    .build();
+            LogEntry entry = builder.setHasGrant(batch.hasGrant()).build();
             claim.recordLoggedBatch(shard, batch.rows);
             shard.recordEntry(entry, pipeline.getOpenSlot());
             pipeline.addEntry(shard.id, entry);

@@ -14,6 +14,7 @@ import io.mergepool.format.key.KeyCodec;
 import io.mergepool.format.key.Keys;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.protocol.CommitRefusal;
+import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.ShardBatch;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -84,6 +85,14 @@ public final class CommitMessages {
                 .setRowCount(batch.getRowCount())
                 .setTombstoneCount(batch.countTombstones())
                 .setRows(UnsafeByteOperations.unsafeWrap(encodedRows))
+                .setExpandedBytes(batch.getExpandedBytes());
+    }
+
+    /** Returns the entry that holds the rows of {@code batch}. */
+    static LogEntry.Builder createEntry(ShardBatch batch) {
+        return LogEntry.newBuilder()
+                .setRowCount(batch.getRowCount())
+                .setRows(batch.getRows())
                 .setExpandedBytes(batch.getExpandedBytes());
     }
 

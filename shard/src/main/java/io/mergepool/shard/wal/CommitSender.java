@@ -20,7 +20,8 @@ import java.util.function.Supplier;
 
 /**
  * Sends one commit record to its stream's leader until it is durable or refused. Repeating a call with an unknown outcome is safe
- * because of the record's request identity. A record that exceeds this node's window first gets a reservation from the leader. The calls
+ * because of the record's request identity. A record that exceeds this node's window first gets a reservation from the leader. Any
+ * other may first go to an assembler. The calls
  * run one after another, on any thread. An IndexQuery is sent likewise.
  */
 public final class CommitSender {
@@ -66,6 +67,7 @@ public final class CommitSender {
     private OptionalLong reservationStartNanos = OptionalLong.empty();
 
     private int retryIndex;
+    private boolean hasSentRecord;
     private boolean hasFailedCall;
     private boolean hasUnknownOutcome;
 
@@ -160,7 +162,9 @@ public final class CommitSender {
     }
 
     private void callLeader(LogRequest.Builder operation, OptionalLong deadlineNanos, Runnable windowRelease) {
-        var _ = connection.callLeader(operation, deadlineNanos).whenComplete((response, error) -> {
+        boolean mayUseAssembler = !hasSentRecord && request.hasCommit() && !operation.hasReservationId();
+        hasSentRecord = true;
+        var _ = connection.callLeader(operation, deadlineNanos, mayUseAssembler).whenComplete((response, error) -> {
             windowRelease.run();
             if (error != null
                     && request.hasCatalogFetch()

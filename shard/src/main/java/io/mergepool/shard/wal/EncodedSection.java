@@ -110,6 +110,17 @@ record EncodedSection(
         }
     }
 
+    /** Returns what a leader holds of the section that an assembler stores for {@code shard} in {@code slot}. */
+    static EncodedSection createHeader(StreamShard shard, long slot) {
+        LogSection header = LogSection.newBuilder()
+                .setShard(shard.id)
+                .setSlot(slot)
+                .setVolume(shard.getVolume())
+                .setForwardedAttachment(shard.lastFetchAttachment)
+                .build();
+        return new EncodedSection(shard.id, slot, header.toByteString(), null);
+    }
+
     /** Encodes the {@code sections} of one decoded slot. Those of one range keep sharing their entry. */
     static List<EncodedSection> encodeSections(List<LogSection> sections) {
         Map<LogEntry, Integer> shardCountsByEdit = new IdentityHashMap<>();

@@ -86,7 +86,13 @@ public final class GroupLog implements TenantCatalogs {
             SenderFence senderFence,
             LeaseStamper leaseStamper) {
         this.context = context;
-        this.leaders = new StreamLeaders(context, members, senderFence, leaseStamper, this::fetchDemands);
+        this.leaders = new StreamLeaders(
+                context,
+                members,
+                senderFence,
+                leaseStamper,
+                new LogPeers(context, this::handleRequest),
+                this::fetchDemands);
         var _ = context.termination.thenRun(
                 () -> followersByStream.values().forEach(follower -> follower.connection.failCalls()));
     }
@@ -210,6 +216,14 @@ public final class GroupLog implements TenantCatalogs {
         }
         if (request.hasWitnessedTerm()) {
             return CompletableFuture.completedFuture(leaders.witness.handleRequest(request));
+        }
+        if (request.hasForwardedSections()) {
+            return CompletableFuture.supplyAsync(
+                    () -> {
+                        getFollower(request.getStreamIndex()).addForwardedSections(request.getForwardedSections());
+                        return LogResponse.getDefaultInstance();
+                    },
+                    context.loop::executeUnordered);
         }
         if (request.hasPositionQuery()) {
             return CompletableFuture.supplyAsync(

@@ -9,6 +9,7 @@ import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +25,12 @@ import java.util.function.Predicate;
 final class LeaderConnection {
     private record Target(StreamRecord record, Set<Call> calls) {}
 
-    private record Call(long number, long startNanos, CompletableFuture<LogResponse> result) {}
+    /** @param route empty unless the call goes to an assembler */
+    private record Call(
+            long number,
+            long startNanos,
+            Optional<AssemblerRotation.Route> route,
+            CompletableFuture<LogResponse> result) {}
 
     private static final int TICKS_BEFORE_READING_RECORD = 3;
     /** A refused connection needs no timeout, but one failure may be a single broken stream. */
@@ -39,6 +45,10 @@ final class LeaderConnection {
     private static final double TIMEOUT_DECAY_PER_TICK = 0.996;
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
 
+    // In leader timeouts: for a call to an assembler, and for one to an assembler that the leader no longer lists.
+    private static final int ASSEMBLER_TIMEOUT = 8;
+    private static final int FORMER_ASSEMBLER_TIMEOUT = 2;
+
     /** A deadline takes effect earlier by up to a fifth of the age of the leader's clock reading. */
     private static final Duration MAX_CLOCK_AGE = Duration.ofMillis(150);
 
@@ -47,6 +57,7 @@ final class LeaderConnection {
     private final int streamIndex;
     private final String prefix;
     private final Consumer<Throwable> damageHandler;
+    private final AssemblerRotation assemblers;
     private final AtomicLong lastCallNumber = new AtomicLong();
     private volatile Target target = createTarget(StreamRecord.getDefaultInstance());
     private volatile boolean hasResponse;
@@ -63,6 +74,7 @@ final class LeaderConnection {
         this.context = context;
         this.localLeaders = localLeaders;
         this.streamIndex = streamIndex;
+        this.assemblers = new AssemblerRotation(context);
         this.prefix = BucketLayout.getStreamPrefix(context.configuration.groupName(), streamIndex);
     }
 
@@ -77,23 +89,35 @@ final class LeaderConnection {
 
     /** Thread-safe. Fails with UNAVAILABLE, and an unknown outcome, as soon as this node learns of another leader. */
     CompletableFuture<LogResponse> callLeader(LogRequest.Builder operation) {
-        return sendCall(operation, OptionalLong.empty());
+        return sendCall(operation, OptionalLong.empty(), false);
     }
 
-    /** Like {@link #callLeader(LogRequest.Builder)}, but the leader does not log a commit record after {@code deadlineNanos}. */
-    CompletableFuture<LogResponse> callLeader(LogRequest.Builder operation, OptionalLong deadlineNanos) {
+    /**
+     * Like {@link #callLeader(LogRequest.Builder)}, but the leader does not log a commit record after {@code deadlineNanos}.
+     *
+     * @param mayUseAssembler whether the commit record goes through one of the leader's assemblers, if it is of a kind that can
+     */
+    CompletableFuture<LogResponse> callLeader(
+            LogRequest.Builder operation, OptionalLong deadlineNanos, boolean mayUseAssembler) {
         return deadlineNanos.isEmpty()
                         || localLeaders.leaseStamper.hasRecentClock(
                                 target.record().getLeaderId(), MAX_CLOCK_AGE)
-                ? sendCall(operation, deadlineNanos)
-                : callLeader(LogRequest.newBuilder()).thenCompose(_ -> sendCall(operation, deadlineNanos));
+                ? sendCall(operation, deadlineNanos, mayUseAssembler)
+                : callLeader(LogRequest.newBuilder())
+                        .thenCompose(_ -> sendCall(operation, deadlineNanos, mayUseAssembler));
     }
 
-    private CompletableFuture<LogResponse> sendCall(LogRequest.Builder operation, OptionalLong deadlineNanos) {
+    private CompletableFuture<LogResponse> sendCall(
+            LogRequest.Builder operation, OptionalLong deadlineNanos, boolean mayUseAssembler) {
         Target current = target;
-        Call call = new Call(lastCallNumber.incrementAndGet(), context.loop.getNanoTime(), new CompletableFuture<>());
-        current.calls().add(call);
         String leaderId = current.record().getLeaderId();
+        Optional<AssemblerRotation.Route> route = mayUseAssembler
+                ? assemblers.selectRoute(leaderId).filter(_ -> AssemblerRotation.isAssemblable(operation.getCommit()))
+                : Optional.empty();
+        route.ifPresent(present -> operation.setAssembledTerm(present.term()));
+        Call call = new Call(
+                lastCallNumber.incrementAndGet(), context.loop.getNanoTime(), route, new CompletableFuture<>());
+        current.calls().add(call);
         if (StreamLeaders.isAppend(operation)) {
             operation.setSenderLease(localLeaders.leaseStamper.createStamp(leaderId, deadlineNanos));
         }
@@ -101,20 +125,25 @@ final class LeaderConnection {
         CompletableFuture<LogResponse> response;
         if (leaderId.isEmpty() || !current.record().equals(target.record()) || context.termination.isDone()) {
             response = CompletableFuture.failedFuture(createLeaderChangeError());
-        } else if (leaderId.equals(context.nodeId)) {
-            response = localLeaders.handleRequest(request);
         } else {
-            response = context.environment
-                    .logTransport()
-                    .callLeader(leaderId, current.record().getLeaderAddress(), request);
+            response = localLeaders.peers.callPeer(
+                    route.map(AssemblerRotation.Route::assembler)
+                            .orElseGet(() -> LogPeers.createPeer(
+                                    leaderId, current.record().getLeaderAddress())),
+                    request);
         }
         var _ = response.whenComplete((value, error) -> {
             current.calls().remove(call);
             if (request.hasSenderLease()) {
                 localLeaders.leaseStamper.recordCallEnd(request.getSenderLease(), error == null);
             }
-            if (error == null) {
+            if (route.isPresent()) {
+                HostContext.forwardOutcome(response, call.result());
+            } else if (error == null) {
                 hasResponse = true;
+                if (value.hasAssemblers()) {
+                    assemblers.setList(value.getAssemblers());
+                }
                 localLeaders.leaseStamper.recordClock(leaderId, value.getClock());
                 localLeaders.getWindow(leaderId).setWindowBytes(value.getWindowBytes());
                 call.result().complete(value);
@@ -123,7 +152,22 @@ final class LeaderConnection {
                 call.result().completeExceptionally(HostContext.unwrapError(error));
             }
         });
-        return call.result();
+        return route.isEmpty()
+                ? call.result()
+                : call.result().whenComplete((_, error) -> {
+                    if (error != null) {
+                        assemblers.recordFailure(route.get());
+                    }
+                });
+    }
+
+    private Duration getTimeout(Call call) {
+        return call.route()
+                .map(route -> context.configuration
+                        .log()
+                        .leaderTimeout()
+                        .multipliedBy(assemblers.isListed(route) ? ASSEMBLER_TIMEOUT : FORMER_ASSEMBLER_TIMEOUT))
+                .orElse(CALL_TIMEOUT);
     }
 
     /** Replaces the leader if it has failed, even if this node has no shard in the stream. */
@@ -138,7 +182,7 @@ final class LeaderConnection {
         boolean mayLead = hasShards || isCheckingLeader;
         double slowResponseTickCount = hasResponse ? TIMEOUT_PER_SILENCE * silentTickCount : 0;
         setTimeout(Math.max(TIMEOUT_DECAY_PER_TICK * timeoutTickCount, slowResponseTickCount));
-        failCalls(target, call -> context.hasElapsed(call.startNanos(), CALL_TIMEOUT));
+        failCalls(target, call -> context.hasElapsed(call.startNanos(), getTimeout(call)));
         boolean isSilent = !hasResponse && (hasFailure || !target.calls().isEmpty());
         hasResponse = false;
         hasFailure = false;

@@ -32,6 +32,7 @@ final class LeaderTerm {
     final LogConfiguration configuration;
     final EventLoop loop;
     final LeaderMemory memory;
+    final AssemblerCandidates assemblerCandidates;
     final RetryingStore store;
     final SlotReader slots = new SlotReader(this);
     final RollbackCheck rollbackCheck = new RollbackCheck(this);
@@ -41,6 +42,7 @@ final class LeaderTerm {
     final CompletableFuture<Void> termination = new CompletableFuture<>();
 
     private StoredStream stream;
+    private boolean isRestarting;
     private CompletableFuture<Void> lastEdit = CompletableFuture.completedFuture(null);
 
     /** @param previous the record that this term is about to replace */
@@ -48,6 +50,7 @@ final class LeaderTerm {
             HostContext host,
             SenderFence senderFence,
             LeaderMemory memory,
+            AssemblerCandidates assemblerCandidates,
             int streamIndex,
             StoredStream previous,
             RandomGenerator random) {
@@ -56,6 +59,7 @@ final class LeaderTerm {
         this.configuration = host.configuration.log();
         this.loop = host.environment.leaderLoop();
         this.memory = memory;
+        this.assemblerCandidates = assemblerCandidates;
         this.store = new RetryingStore(host.environment.store(), loop, random, memory.reads);
         this.streamIndex = streamIndex;
         this.number = previous.record().getTerm() + 1;
@@ -170,6 +174,16 @@ final class LeaderTerm {
     boolean hasElapsed(long startNanos, double timeoutCount) {
         return loop.getNanoTime() - startNanos
                 >= timeoutCount * configuration.leaderTimeout().toNanos();
+    }
+
+    /** Ends the term after its edits of the record, and makes this node claim the next one. */
+    void restartTerm() {
+        isRestarting = true;
+        handleResult(lastEdit, _ -> endTerm());
+    }
+
+    boolean isRestarting() {
+        return isRestarting;
     }
 
     void endTerm() {

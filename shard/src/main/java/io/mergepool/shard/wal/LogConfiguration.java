@@ -20,7 +20,16 @@ public record LogConfiguration(
         long maxRetainedSlotCount,
         long maxRetainedBytes,
         Duration maxRetainedAge,
-        long maxCapacityBytes) {
+        long maxCapacityBytes,
+        Assembly assembly) {
+    /**
+     * @param bytesPerSecond the part of a stream's load for which its leader adds an assembler
+     * @param minAssemblerCount a leader that needs or finds fewer takes all rows itself
+     */
+    public record Assembly(long bytesPerSecond, int minAssemblerCount) {
+        public static final Assembly DEFAULT = new Assembly(16L << 20, 3);
+    }
+
     public static final LogConfiguration DEFAULT = new LogConfiguration(
             Duration.ofMillis(4),
             27,
@@ -29,7 +38,8 @@ public record LogConfiguration(
             2000,
             256L << 20,
             Duration.ofSeconds(30),
-            Long.MAX_VALUE);
+            Long.MAX_VALUE,
+            Assembly.DEFAULT);
 
     static final int TICKS_PER_LEADER_TIMEOUT = 5;
 
@@ -66,7 +76,8 @@ public record LogConfiguration(
                 maxRetainedSlotCount,
                 maxRetainedBytes,
                 maxRetainedAge,
-                maxCapacityBytes);
+                maxCapacityBytes,
+                assembly);
     }
 
     /** Returns {@link #maxRetainedAge}, or a multiple with which a node's rate of flushes does not grow with its shards. */

@@ -115,6 +115,9 @@ final class PendingCommit {
 
     boolean isReadingIndex;
 
+    /** Whether it is a part of a ProposedCommit, which is refused instead of waiting. */
+    boolean isProposed;
+
     PendingCommit(
             LogRequest request,
             DeduplicationIndex index,

@@ -51,10 +51,10 @@ final class SectionBuffer {
         return sectionsBySlot.subMap(startSlot, endSlot).values();
     }
 
+    /** A section that was read from the store replaces its header. */
     void addSection(EncodedSection section) {
-        if (sectionsBySlot.putIfAbsent(section.slot(), section) == null) {
-            sizeBytes += section.estimateMemoryBytes();
-        }
+        EncodedSection replaced = sectionsBySlot.put(section.slot(), section);
+        sizeBytes += section.estimateMemoryBytes() - (replaced == null ? 0 : replaced.estimateMemoryBytes());
     }
 
     /** Records that the section of {@code slot}, if there is one, has been added from the store. */

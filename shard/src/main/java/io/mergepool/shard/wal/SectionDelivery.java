@@ -175,6 +175,8 @@ final class SectionDelivery {
         shard.hasInterruptedMerges = position.getHasInterruptedMerges();
         shard.sections.setFetchedEndSlot(position.getNextSlot());
         shard.sections.discardSections(Math.min(shard.neededSlot, position.getNextSlot()));
+        shard.sections.discardHeaders(
+                Math.max(position.getNextSlot(), Math.min(position.getMissingEndSlot(), committedEndSlot)));
         if (position.hasVolumeLimit()) {
             shard.updateCredit(position.getVolumeLimit(), position.getRoom());
             shard.lastCreditNanos = shard.lastFetchNanos;

@@ -18,12 +18,16 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +55,13 @@ final class SlotPipeline {
         /** For a slot with a checkpoint: the lowest slot that a leader who recovers from it may read. */
         long neededSlot;
 
+        /** The shards with rows, if an assembler has those. Null for any other slot. */
+        @Nullable
+        Set<ShardId> assembledShards;
+
+        @Nullable
+        AssembledUpload assembledUpload;
+
         int encodedBytes;
         long sendNanos;
         boolean isStored;
@@ -77,6 +88,8 @@ final class SlotPipeline {
 
     /** Such a message has at most 1.5 KiB. */
     private static final int RECENT_REQUESTS_PER_MESSAGE = 32;
+
+    private static final int SLOTS_PER_LATENCY = 3;
 
     private static final int MIN_CHECKPOINT_SLOT_COUNT = 16;
     private static final int MAX_CHECKPOINT_SLOT_COUNT = 128;
@@ -126,7 +139,7 @@ final class SlotPipeline {
         this.commitListener = commitListener;
         budget = new SlotBudget(
                 term.loop::getNanoTime, term.configuration.minSlotInterval(), term.configuration.putsPerSecond());
-        uploader = new SlotUploader(term.host.environment.store(), term.store, term.loop, budget);
+        uploader = new SlotUploader(term.host.environment.store(), term.store, term.loop, budget, SLOTS_PER_LATENCY);
         openSlot = new Slot(firstSlot);
         committedEndSlot = firstSlot;
         lastCommitNanos = term.loop.getNanoTime();
@@ -203,6 +216,23 @@ final class SlotPipeline {
         }
     }
 
+    /** Starts a slot whose entries come without their rows. Call {@link #finishAssembledSlot} in the same task. */
+    void beginAssembledSlot() {
+        finishSlot();
+        openSlot.assembledShards = new LinkedHashSet<>();
+    }
+
+    /** Returns false if the slot is empty, and so stays open for any entry. */
+    boolean finishAssembledSlot(AssembledUpload upload) {
+        if (openSlot.isEmpty()) {
+            openSlot.assembledShards = null;
+            return false;
+        }
+        openSlot.assembledUpload = upload;
+        finishSlot();
+        return true;
+    }
+
     private EncodedSection.Builder getOpenSection(ShardId shard) {
         return openSlot.openSections.computeIfAbsent(
                 shard, _ -> requireNonNullElseGet(idleBuilders.remove(shard), EncodedSection.Builder::new));
@@ -217,7 +247,12 @@ final class SlotPipeline {
 
     /** Call {@link #runAfterCommit} after the last entry of a request. */
     void addEntry(ShardId shard, LogEntry entry) {
-        getOpenSection(shard).addEntry(entry);
+        if (openSlot.assembledShards == null) {
+            getOpenSection(shard).addEntry(entry);
+        } else {
+            openSlot.assembledShards.add(shard);
+            bytesSinceCheckpoint += entry.getExpandedBytes();
+        }
         addBytes(entry.getRows().size() + ENTRY_OVERHEAD_BYTES, mayUseReserve(entry));
         openSlot.rowCount += entry.getRowCount();
         // A takeover sends the entries of many shards at once. The entries of a record stay in one slot.
@@ -318,6 +353,9 @@ final class SlotPipeline {
     }
 
     private void advanceSlots() {
+        if (openSlot.assembledShards != null) {
+            return;
+        }
         if (openSlot.sizeBytes >= TARGET_SLOT_BYTES) {
             sealSlot(isCheckpointDue());
         }
@@ -387,8 +425,13 @@ final class SlotPipeline {
                 .addAllRecentRequests(slot.recentRequests);
         slot.openSections.forEach((id, section) -> slot.sections.add(section.buildSection(
                 id, slot.number, requireNonNull(shards.get(id)).getVolume())));
-        idleBuilders = new HashMap<>(slot.openSections);
-        slot.openSections.clear();
+        if (slot.assembledShards == null) {
+            idleBuilders = new HashMap<>(slot.openSections);
+            slot.openSections.clear();
+        } else {
+            slot.assembledShards.forEach(
+                    id -> slot.sections.add(EncodedSection.createHeader(requireNonNull(shards.get(id)), slot.number)));
+        }
         if (slot.rowCount > 0 || term.findRefusal().isEmpty()) {
             addCredits(content);
         }
@@ -423,33 +466,40 @@ final class SlotPipeline {
         }
     }
 
+    /** Completes with the slot's size once each of {@code keys} holds it, or with nothing if one holds a fence. */
+    private CompletableFuture<OptionalInt> uploadSlot(Slot slot, List<String> keys) {
+        LogSlot.Builder content = slot.content.toBuilder().setCommittedEndSlot(committedEndSlot);
+        if (slot.assembledUpload != null) {
+            slot.encodedBytes = (int) TARGET_SLOT_BYTES;
+            return slot.assembledUpload.uploadSlot(keys, content, slot.sections);
+        }
+        byte[] body = SlotCodec.encodeSlot(keys.getFirst(), content, slot.sections);
+        slot.encodedBytes = body.length;
+        return uploader.uploadSlot(
+                        keys,
+                        body,
+                        SlotBudget.computeLoad(body.length, slot.rowCount, slot.commitHandlers.size()),
+                        slot.mayUseReserve ? TransferClass.CONTROL : TransferClass.CRITICAL)
+                .thenApply(isStored -> isStored ? OptionalInt.of(slot.encodedBytes) : OptionalInt.empty());
+    }
+
     private void sendSlot(Slot slot) {
         List<String> keys = term.getStream().getObjectKeys(slot.number);
-        byte[] body = SlotCodec.encodeSlot(
-                keys.getFirst(), slot.content.toBuilder().setCommittedEndSlot(committedEndSlot), slot.sections);
-        slot.encodedBytes = body.length;
-        term.slots.recordSize(slot.number, body.length);
         sentSlots.add(slot);
-        double load = SlotBudget.computeLoad(body.length, slot.rowCount, slot.commitHandlers.size());
-        TransferClass smallUploadClass = slot.mayUseReserve ? TransferClass.CONTROL : TransferClass.CRITICAL;
         slot.sendNanos = term.loop.getNanoTime();
-
         term.handleResultUnordered(
-                uploader.uploadSlot(
-                        SafetyRule.SLOT_COMMITS_AFTER_ITS_COPY.isEnforced() ? keys : keys.subList(0, 1),
-                        body,
-                        load,
-                        smallUploadClass),
-                isStored -> {
-                    if (!isStored) {
+                uploadSlot(slot, SafetyRule.SLOT_COMMITS_AFTER_ITS_COPY.isEnforced() ? keys : keys.subList(0, 1)),
+                sizeBytes -> {
+                    if (sizeBytes.isEmpty()) {
                         LOGGER.info("Found a fence in slot {} of log stream {}", slot.number, term.streamIndex);
                         term.endTerm();
                         return;
                     }
-                    term.host.metrics.logBytes.increment(body.length);
+                    term.slots.recordSize(slot.number, sizeBytes.getAsInt());
+                    term.host.metrics.logBytes.increment(sizeBytes.getAsInt());
                     term.host.metrics.logAppendDuration.record(
                             term.loop.getNanoTime() - slot.sendNanos, TimeUnit.NANOSECONDS);
-                    storedBytes += body.length;
+                    storedBytes += sizeBytes.getAsInt();
                     slot.isStored = true;
                     while (!sentSlots.isEmpty()
                             && (sentSlots.getFirst().isStored

@@ -1,12 +1,14 @@
 package io.mergepool.shard.wal;
 
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
+import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.FetchPosition;
+import io.mergepool.protocol.ForwardedSections;
 import io.mergepool.protocol.LogFetch;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
@@ -48,6 +50,7 @@ final class StreamFollower {
     private final Set<ShardLog> laggingShards = new LinkedHashSet<>();
 
     private final Map<ShardId, ShardLog> shardsById = new HashMap<>();
+    private final ForwardedSectionCache forwardedSections;
     private final DemandResponder demands = new DemandResponder(shardsById::get);
     /** Whether the next fetch starts even without a shard to fetch for. */
     private boolean isDemandFetchDue;
@@ -65,6 +68,7 @@ final class StreamFollower {
         this.context = context;
         this.configuration = context.configuration.log();
         this.connection = new LeaderConnection(context, leaders, streamIndex, this::handleDamage);
+        this.forwardedSections = new ForwardedSectionCache(context);
         this.catalog = new CatalogReplica(context, connection, catalogListener);
         this.positionReader = new CommitPositionReader(context, connection, catalog);
         this.readConfirmer = new ReadConfirmer(context, connection, catalog);
@@ -87,6 +91,7 @@ final class StreamFollower {
     void removeShard(ShardLog shard) {
         shardsById.remove(shard.getId(), shard);
         demands.removeShard(shard);
+        forwardedSections.removeShard(shard.getId());
         shards.remove(shard);
         waitingShards.remove(shard);
         laggingShards.remove(shard);
@@ -137,6 +142,7 @@ final class StreamFollower {
         connection.handleTick(!shards.isEmpty());
         positionReader.handleTick();
         catalog.handleTick();
+        forwardedSections.handleTick();
         shards.forEach(ShardLog::resendEntries);
         isFullFetchDue |= !isFullFetchScheduled;
         startFetch();
@@ -155,6 +161,19 @@ final class StreamFollower {
 
     void addLaggingShard(ShardLog shard) {
         laggingShards.add(shard);
+    }
+
+    void addForwardedSections(ForwardedSections forwarded) {
+        for (ByteString bytes : forwarded.getSectionsList()) {
+            LogSection section = EncodedSection.parseSection(bytes);
+            ShardLog shard = shardsById.get(section.getShard());
+            if (shard != null && forwardedSections.addSection(forwarded.getHistoryId(), section)) {
+                addWaitingShard(shard);
+            }
+        }
+        if (!waitingShards.isEmpty()) {
+            startFetch();
+        }
     }
 
     /** Handles a DemandNotification. */
@@ -184,7 +203,7 @@ final class StreamFollower {
         demands.moveAnswers(fetch);
         List<ShardFetch> shardFetches = new ArrayList<>(selectedShards.size());
         for (ShardLog shard : selectedShards) {
-            FetchPosition position = shard.createPosition(isFull);
+            FetchPosition position = forwardedSections.addMissingSlots(shard.createPosition(isFull));
             List<CompletableFuture<Long>> reads = shard.listWaitingReads();
             fetch.addPositions(position).setIsForRead(fetch.getIsForRead() || shard.hasWaitingQuery());
             fetch.setIsForStatus(fetch.getIsForStatus() || !reads.isEmpty());
@@ -222,17 +241,21 @@ final class StreamFollower {
             scheduleFullFetch();
             return;
         }
-        handleResponse(shardFetches, call.resultNow());
+        ForwardedSectionCache.Delivery delivery = forwardedSections.completeResponse(
+                Lists.transform(shardFetches, ShardFetch::position), call.resultNow());
+        LogResponse response = delivery.response();
+        handleResponse(shardFetches, response, delivery.sections());
         readConfirmer.startCall();
         // While the leader cannot deliver a shard's slots, immediate fetches for its demands would never end.
-        boolean isComplete = call.resultNow().getEndSlotsList().stream()
-                .allMatch(endSlot -> endSlot >= call.resultNow().getCommittedEndSlot());
-        demands.handleResponse(call.resultNow(), isComplete ? this::addWaitingShard : _ -> scheduleFullFetch());
+        boolean isComplete =
+                response.getEndSlotsList().stream().allMatch(endSlot -> endSlot >= response.getCommittedEndSlot());
+        demands.handleResponse(response, isComplete ? this::addWaitingShard : _ -> scheduleFullFetch());
         isFetching = false;
         startFetch();
     }
 
-    private void handleResponse(List<ShardFetch> shardFetches, LogResponse response) {
+    private void handleResponse(
+            List<ShardFetch> shardFetches, LogResponse response, ListMultimap<ShardId, LogSection> sections) {
         if (response.getCommittedEndSlot() > committedEndSlot) {
             committedEndSlot = response.getCommittedEndSlot();
             scheduleFullFetch();
@@ -241,8 +264,6 @@ final class StreamFollower {
         leaderStoredBytes = response.getStoredBytes();
         storeRefusal = response.getStoreRefusal();
 
-        ListMultimap<ShardId, LogSection> sections =
-                Multimaps.index(EncodedSection.parseSections(response), LogSection::getShard);
         for (int index = 0; index < shardFetches.size(); index++) {
             ShardFetch fetch = shardFetches.get(index);
             ShardLog shard = fetch.shard();
@@ -272,7 +293,7 @@ final class StreamFollower {
             if (response.containsSlotErrors(index)) {
                 shard.handleError(new MergepoolException(ErrorCode.CORRUPT_DATA, response.getSlotErrorsOrThrow(index)));
             } else if (isBehind && sections.isEmpty()) {
-                // The leader is reading the store.
+                // The leader is reading the store, or a forwarded section is late.
                 scheduleFullFetch();
             } else if (isBehind) {
                 requestFetch(shard);

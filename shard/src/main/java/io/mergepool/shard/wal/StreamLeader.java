@@ -40,6 +40,7 @@ final class StreamLeader {
     private record Parts(
             SlotPipeline pipeline,
             CommitAdmission commits,
+            ProposalAdmission proposals,
             StreamAdmission admission,
             SectionDelivery delivery,
             StreamTrimmer trimmer,
@@ -56,6 +57,7 @@ final class StreamLeader {
     private final Supplier<List<NodeMember>> members;
     private final Runnable localDemandListener;
     private final LeaderLease lease;
+    private final AssemblerSelection assemblers;
     private final MemoryReservation memory;
     private final Set<CompletableFuture<LogResponse>> unansweredCalls = new LinkedHashSet<>();
     /** {@link InboundRecords} bounds the commit records among them. */
@@ -77,6 +79,7 @@ final class StreamLeader {
         this.members = members;
         this.localDemandListener = localDemandListener;
         this.lease = new LeaderLease(term, localWitness, members, this::resumeCalls);
+        this.assemblers = new AssemblerSelection(term);
         this.memory = term.host.environment.memory().createReservation(MemoryManager.NO_TENANT, MemoryUse.LOG);
         var _ = term.termination.thenRun(() -> {
             MergepoolException error = term.createEndedError();
@@ -163,6 +166,7 @@ final class StreamLeader {
         parts = new Parts(
                 pipeline,
                 commits,
+                new ProposalAdmission(term, shards, pipeline, commits, assemblers),
                 admission,
                 delivery,
                 new StreamTrimmer(term, shards, pipeline, admission, catalog),
@@ -194,6 +198,7 @@ final class StreamLeader {
         if (parts != null && !isResigning) {
             parts.commits().handleTick();
             parts.pipeline().logCredits();
+            assemblers.handleTick(parts.pipeline().getStoredBytes());
             parts.delivery().handleTick();
             parts.trimmer().handleTick();
             parts.indexCheckpointer().handleTick();
@@ -237,6 +242,8 @@ final class StreamLeader {
             waitingCalls.add(call);
         } else if (request.hasCommit()) {
             serving.commits().handleCommit(request, call.result());
+        } else if (request.hasSlotProposal()) {
+            serving.proposals().handleProposal(request.getSlotProposal(), call.result());
         } else if (request.hasReservationRequest()) {
             term.memory.records.reserveBytes(request.getReservationRequest(), call.result());
         } else if (request.hasCommitWithdrawal()) {
@@ -260,7 +267,10 @@ final class StreamLeader {
                     .getCommittedCatalog()
                     .createDelta(request.getCatalogFetch().getStartVersion());
             call.result()
-                    .complete(LogResponse.newBuilder().setCatalogDelta(delta).build());
+                    .complete(LogResponse.newBuilder()
+                            .setCatalogDelta(delta)
+                            .setAssemblers(assemblers.getList())
+                            .build());
         } else if (request.hasOwnerAppend()) {
             serving.admission().appendForOwner(request.getOwnerAppend(), call.result());
         } else {
@@ -276,6 +286,7 @@ final class StreamLeader {
                             .setCatalogVersion(
                                     serving.catalog().getCommittedCatalog().getVersion())
                             .setStoreRefusal(term.findRefusal().orElse(""))
+                            .setAssemblers(assemblers.getList())
                             .build());
         }
     }

@@ -22,10 +22,11 @@ import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
-/** The streams that this node leads. Thread-safe: it moves each call to the leader loop. */
+/** The streams that this node leads, or assembles slots for. Thread-safe: it moves each call to the leader loop. */
 final class StreamLeaders {
     final LeaseStamper leaseStamper;
     final TermWitness witness;
+    final LogPeers peers;
 
     private final HostContext host;
     private final SenderFence senderFence;
@@ -33,6 +34,8 @@ final class StreamLeaders {
     private final EventLoop loop;
     private final RandomGenerator random;
     private final LeaderMemory memory;
+    private final AssemblerCandidates assemblerCandidates;
+    private final SlotAssemblers assemblers;
     /** Receives the index of a stream whose leader has a demand for a shard of this node. */
     private final IntConsumer localDemandListener;
 
@@ -46,6 +49,7 @@ final class StreamLeaders {
             Supplier<List<NodeMember>> members,
             SenderFence senderFence,
             LeaseStamper leaseStamper,
+            LogPeers peers,
             IntConsumer localDemandListener) {
         this.senderFence = senderFence;
         this.leaseStamper = leaseStamper;
@@ -57,6 +61,9 @@ final class StreamLeaders {
         this.random = new SplittableRandom(host.environment.random().nextLong());
         this.memory = new LeaderMemory(
                 host, leadersByStream::size, () -> members.get().size(), random);
+        this.peers = peers;
+        this.assemblerCandidates = new AssemblerCandidates(host, members);
+        this.assemblers = new SlotAssemblers(host, peers, memory.records, random);
         host.metrics.registerGauge("wal.led.streams", leadersByStream::size);
         var _ = host.termination.thenRunAsync(
                 () -> {
@@ -78,6 +85,15 @@ final class StreamLeaders {
     }
 
     CompletableFuture<LogResponse> handleRequest(LogRequest request) {
+        if (SlotAssemblers.isForAssembler(request)) {
+            return callOnLoop(request.hasCommit() ? loop::executeUnordered : loop, result -> {
+                if (request.hasCommit() && (isStopping || isIsolated)) {
+                    result.complete(SlotAssembler.createReturn());
+                } else {
+                    assemblers.handleRequest(request, result);
+                }
+            });
+        }
         // An owner's appends must stay in order, and the response to a periodic fetch takes long to encode.
         boolean isShort = request.hasCommit()
                 || request.hasReservationRequest()
@@ -131,13 +147,16 @@ final class StreamLeaders {
                 return;
             }
             Optional.ofNullable(leadersByStream.get(streamIndex)).ifPresent(StreamLeader::endTerm);
-            LeaderTerm term = new LeaderTerm(host, senderFence, memory, streamIndex, observed, random);
+            LeaderTerm term = new LeaderTerm(host, senderFence, memory, assemblerCandidates, streamIndex, observed, random);
             StreamLeader leader =
                     new StreamLeader(term, witness, members, () -> localDemandListener.accept(streamIndex));
             leadersByStream.put(streamIndex, leader);
             var _ = term.termination.thenRun(() -> {
                 leadersByStream.remove(streamIndex, leader);
                 memory.updateWindows();
+                if (term.isRestarting() && !leadersByStream.containsKey(streamIndex)) {
+                    var _ = claimStream(streamIndex, term.getStream());
+                }
             });
             HostContext.forwardOutcome(leader.claimStream(), result);
         });
@@ -154,14 +173,14 @@ final class StreamLeaders {
         });
     }
 
-    /** Resigns from every stream and claims no other. */
+    /** Resigns from every stream, finishes the slots that this node assembles, and starts neither again. */
     CompletableFuture<Void> resignStreams() {
         return callOnLoop(loop, result -> {
             isStopping = true;
             HostContext.forwardOutcome(
                     HostContext.combineFutures(List.copyOf(leadersByStream.values()).stream()
                             .map(StreamLeader::resignTerm)
-                            .toList()),
+                            .toList()).thenCompose(_ -> assemblers.awaitCalls()),
                     result);
         });
     }
