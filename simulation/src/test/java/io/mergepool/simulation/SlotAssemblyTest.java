@@ -51,6 +51,7 @@ class SlotAssemblyTest {
     private SimulatedNode leader;
     private SimulatedNode assembler;
     private long nextId;
+    private int slotReadCount;
 
     @BeforeEach
     void startNodes() {
@@ -59,6 +60,9 @@ class SlotAssemblyTest {
         leader = script.owner;
         assembler = script.startNode("assembler");
         bucket.setFaultScript(request -> {
+            if (request.operation() == SimulatedBucket.Operation.GET && request.key().contains("/slots/")) {
+                slotReadCount++;
+            }
             if (request.operation() != SimulatedBucket.Operation.PUT || !request.key().contains("/wal/")) {
                 return SimulatedBucket.Fault.NONE;
             }
@@ -77,7 +81,9 @@ class SlotAssemblyTest {
             simulator.advanceTime(Duration.ofMillis(200));
             simulator.waitForResult(commitNewRows(1, null));
         }
+        simulator.waitForResult(script.owner.host.awaitAcknowledgedWrites(List.of(SHARD)));
         writersBySlotKey.clear();
+        slotReadCount = 0;
     }
 
     private RowBatch createNewRows(int rowCount) {
@@ -120,10 +126,6 @@ class SlotAssemblyTest {
         assertThat(script.getManifest().getFlushedSequence()).isEqualTo(script.expectedRows.size());
     }
 
-    private long countEvents(String kind) {
-        return simulator.getEventCounts().getOrDefault(kind, 0L);
-    }
-
     private Duration measureLatency(CompletableFuture<?> commit) {
         long startNanos = simulator.loop.getNanoTime();
         simulator.waitForResult(commit);
@@ -142,7 +144,7 @@ class SlotAssemblyTest {
             assertThat(slot.getSections(0).hasForwardedAttachment()).isFalse();
         });
         assertRowsAreLoggedOnce();
-        assertThat(countEvents("forwarded section missing")).isZero();
+        assertThat(slotReadCount).isZero();
     }
 
     @ParameterizedTest
@@ -185,6 +187,9 @@ class SlotAssemblyTest {
     @DetectsRemoval(SafetyRule.COMBINED_RECORDS_ARE_NO_REPEATS_OF_EACH_OTHER)
     void concurrentAttemptsOfOneRequestAreLoggedOnce() {
         RowBatch rows = createNewRows(3);
+        // The attempts then wait together for the assembler's next proposal.
+        var _ = commitNewRows(1, null);
+        script.waitUntil(() -> writersBySlotKey.containsValue("assembler"));
 
         simulator.waitForResult(HostContext.combineFutures(
                 Stream.generate(() -> commitRows(rows, ScriptedCluster.createRequestId("producer", 1)))
@@ -319,7 +324,7 @@ class SlotAssemblyTest {
 
         assertThat(measureLatency(script.owner.host.awaitAcknowledgedWrites(List.of(SHARD))))
                 .isLessThan(Duration.ofSeconds(1));
-        assertThat(countEvents("forwarded section missing")).isPositive();
+        assertThat(slotReadCount).isPositive();
         assertRowsAreLoggedOnce();
     }
 
@@ -339,6 +344,7 @@ class SlotAssemblyTest {
 
         simulator.waitForResult(commitConcurrently(4));
 
+        assertThat(readSlotsOf("assembler")).isNotEmpty();
         assertRowsAreLoggedOnce();
     }
 }
