@@ -1,41 +1,42 @@
 package io.mergepool.simulation;
 
-import io.mergepool.shard.write.BacklogBound;
-import io.mergepool.format.batch.BatchCodec;
-import org.junit.jupiter.api.BeforeEach;
+import static io.mergepool.simulation.ScriptedCluster.SHARD;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.google.protobuf.ByteString;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
+import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRequest;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.mergepool.testsupport.DetectsRemoval;
-import java.time.Duration;
-import org.junit.jupiter.params.provider.EnumSource;
-import io.mergepool.common.ErrorCode;
 import io.mergepool.protocol.ForwardedSections;
-import io.mergepool.shard.HostContext;
-import java.util.List;
-import io.mergepool.shard.wal.LogConfiguration;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogSection;
 import io.mergepool.protocol.LogSlot;
-import java.util.stream.LongStream;
-import java.util.Map;
-import io.mergepool.common.MergepoolException;
-import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
 import io.mergepool.protocol.ReadSet;
 import io.mergepool.protocol.RequestId;
-import io.mergepool.format.batch.RowBatch;
-import io.mergepool.common.SafetyRule;
+import io.mergepool.shard.HostContext;
+import io.mergepool.shard.wal.LogConfiguration;
 import io.mergepool.shard.wal.SlotCodec;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import io.mergepool.shard.write.BacklogBound;
+import io.mergepool.testsupport.DetectsRemoval;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static io.mergepool.simulation.ScriptedCluster.SHARD;
 
 /** The first node leads the stream, owns the shard and sends the records. Every other node is an assembler at any load. */
 class SlotAssemblyTest {
@@ -60,10 +61,12 @@ class SlotAssemblyTest {
         leader = script.owner;
         assembler = script.startNode("assembler");
         bucket.setFaultScript(request -> {
-            if (request.operation() == SimulatedBucket.Operation.GET && request.key().contains("/slots/")) {
+            if (request.operation() == SimulatedBucket.Operation.GET
+                    && request.key().contains("/slots/")) {
                 slotReadCount++;
             }
-            if (request.operation() != SimulatedBucket.Operation.PUT || !request.key().contains("/wal/")) {
+            if (request.operation() != SimulatedBucket.Operation.PUT
+                    || !request.key().contains("/wal/")) {
                 return SimulatedBucket.Fault.NONE;
             }
             if (request.key().contains("/slots/")) {
@@ -88,7 +91,8 @@ class SlotAssemblyTest {
 
     private RowBatch createNewRows(int rowCount) {
         nextId += rowCount;
-        return script.createUpserts(1, LongStream.range(nextId - rowCount, nextId).toArray());
+        return script.createUpserts(
+                1, LongStream.range(nextId - rowCount, nextId).toArray());
     }
 
     private CompletableFuture<CommitOutcome> commitRows(RowBatch rows, RequestId requestId) {
@@ -105,9 +109,8 @@ class SlotAssemblyTest {
     }
 
     private CompletableFuture<Void> commitConcurrently(int recordCount) {
-        return HostContext.combineFutures(Stream.generate(() -> commitNewRows(2, null))
-                .limit(recordCount)
-                .toList());
+        return HostContext.combineFutures(
+                Stream.generate(() -> commitNewRows(2, null)).limit(recordCount).toList());
     }
 
     private List<LogSlot> readSlotsOf(String nodeName) {
@@ -148,10 +151,19 @@ class SlotAssemblyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"100, REFUSE, true", "103, REFUSE, true", "200, REFUSE, false", "103, SKIP_UPSERTED_KEYS, true", "102, SKIP_UPSERTED_KEYS, false"})
+    @CsvSource({
+        "100, REFUSE, true",
+        "103, REFUSE, true",
+        "200, REFUSE, false",
+        "103, SKIP_UPSERTED_KEYS, true",
+        "102, SKIP_UPSERTED_KEYS, false"
+    })
     void statementConflictsWithKeysOfCombinedRecords(long id, ReadSet.BlindWriteRule rule, boolean expectsConflict) {
         CommitRequest.Builder statement =
-                leader.writer.createRequest(Map.of(SHARD, BatchCodec.encode(script.createUpserts(2, id))), null).toBuilder();
+                leader
+                        .writer
+                        .createRequest(Map.of(SHARD, BatchCodec.encode(script.createUpserts(2, id))), null)
+                        .toBuilder();
         statement.getWritesBuilder(0).getBatchesBuilder(0).setSnapshotSequence(0);
         statement
                 .getReadSetBuilder()

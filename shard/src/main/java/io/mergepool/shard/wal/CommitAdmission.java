@@ -104,7 +104,11 @@ final class CommitAdmission {
     /** Logs {@code records}, which have passed {@link #checkRecord} in this task, with their {@code rows}, or else logs nothing. */
     boolean tryLogRows(List<PendingCommit> records, PendingCommit rows) {
         CreditPolicy.Claim claim = credits.startClaim();
-        boolean isAdmitted = checkRecord(rows) && checkBatches(rows, claim) && rows.blockedBatches.isEmpty() && retries.hasCapacity(rows) && !isDelayedByIndexOrEdits(rows);
+        boolean isAdmitted = checkRecord(rows)
+                && checkBatches(rows, claim)
+                && rows.blockedBatches.isEmpty()
+                && retries.hasCapacity(rows)
+                && !isDelayedByIndexOrEdits(rows);
         if (isAdmitted) {
             records.forEach(record -> logCommit(record, claim));
             logCommit(rows, claim);

@@ -42,8 +42,9 @@ final class SlotAssemblers {
     }
 
     CompletableFuture<Void> awaitCalls() {
-        return HostContext.combineFutures(
-                assemblersByStream.values().stream().map(SlotAssembler::awaitCalls).toList());
+        return HostContext.combineFutures(assemblersByStream.values().stream()
+                .map(SlotAssembler::awaitCalls)
+                .toList());
     }
 
     void handleRequest(LogRequest request, CompletableFuture<LogResponse> result) {

@@ -147,7 +147,8 @@ final class StreamLeaders {
                 return;
             }
             Optional.ofNullable(leadersByStream.get(streamIndex)).ifPresent(StreamLeader::endTerm);
-            LeaderTerm term = new LeaderTerm(host, senderFence, memory, assemblerCandidates, streamIndex, observed, random);
+            LeaderTerm term =
+                    new LeaderTerm(host, senderFence, memory, assemblerCandidates, streamIndex, observed, random);
             StreamLeader leader =
                     new StreamLeader(term, witness, members, () -> localDemandListener.accept(streamIndex));
             leadersByStream.put(streamIndex, leader);
@@ -179,8 +180,9 @@ final class StreamLeaders {
             isStopping = true;
             HostContext.forwardOutcome(
                     HostContext.combineFutures(List.copyOf(leadersByStream.values()).stream()
-                            .map(StreamLeader::resignTerm)
-                            .toList()).thenCompose(_ -> assemblers.awaitCalls()),
+                                    .map(StreamLeader::resignTerm)
+                                    .toList())
+                            .thenCompose(_ -> assemblers.awaitCalls()),
                     result);
         });
     }
