@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /** Gives a term as many assemblers as its load needs, and replaces one that is slower than the others. Leader loop only. */
 final class AssemblerSelection {
     private static final Logger LOGGER = LoggerFactory.getLogger(AssemblerSelection.class);
-    /** Each keeps one or two of the pipeline's slots in flight. */
+    /** Each keeps three to six of the pipeline's slots in flight. */
     private static final int MAX_ASSEMBLER_COUNT = 8;
 
     private static final double RATE_WEIGHT_PER_TICK = 0.2;

@@ -33,7 +33,7 @@ public record LogConfiguration(
     public static final LogConfiguration DEFAULT = new LogConfiguration(
             Duration.ofMillis(4),
             27,
-            16,
+            48,
             Duration.ofMillis(500),
             2000,
             256L << 20,
@@ -43,6 +43,7 @@ public record LogConfiguration(
 
     static final int TICKS_PER_LEADER_TIMEOUT = 5;
 
+    private static final int MAX_OWN_SLOT_COUNT = 16;
     private static final int SHARDS_PER_RETAINED_AGE = 100;
     private static final int MAX_RETAINED_AGE_FACTOR = 10;
 
@@ -84,6 +85,11 @@ public record LogConfiguration(
     Duration computeRetainedAge(int unflushedShardCount) {
         return maxRetainedAge.multipliedBy(
                 Math.clamp(unflushedShardCount / SHARDS_PER_RETAINED_AGE, 1, MAX_RETAINED_AGE_FACTOR));
+    }
+
+    /** Returns the limit for the slots in flight that the leader uploads itself, as it did all in format version 2. */
+    int getMaxOwnSlotCount() {
+        return Math.min(maxInFlightSlotCount, MAX_OWN_SLOT_COUNT);
     }
 
     Duration getTickInterval() {

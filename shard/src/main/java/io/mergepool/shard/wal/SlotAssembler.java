@@ -59,9 +59,6 @@ final class SlotAssembler {
     /** In record_bytes. */
     private static final long TARGET_PROPOSAL_BYTES = 4L << 20;
 
-    /** All assemblers together then stay within the leader's slots in flight. */
-    private static final double SLOTS_PER_LATENCY = 1.5;
-
     /** In leader timeouts. */
     private static final int PROPOSAL_TIMEOUT = 20;
 
@@ -81,6 +78,9 @@ final class SlotAssembler {
     private final Deque<ProposedSlot.Call> queuedCalls = new ArrayDeque<>();
     private final Map<Long, Proposal> proposalsById = new HashMap<>();
     private long queuedBytes;
+    private long proposalStartNanos;
+    /** From the start of the last proposal to its verdicts. The budget paces the uploads, so the next one starts that much earlier. */
+    private long preparationNanos;
     /** From the scheduling of a proposal until its verdicts arrive. A leader whose pipeline is full thus gets larger slots. */
     private boolean isProposing;
 
@@ -104,7 +104,7 @@ final class SlotAssembler {
         LogConfiguration configuration = host.configuration.log();
         this.store = new RetryingStore(host.environment.store(), loop, random);
         this.budget = new SlotBudget(loop::getNanoTime, configuration.minSlotInterval(), configuration.putsPerSecond());
-        this.uploader = new SlotUploader(host.environment.store(), store, loop, budget, SLOTS_PER_LATENCY);
+        this.uploader = new SlotUploader(host.environment.store(), store, loop, budget);
         this.memory = host.environment.memory().createReservation(MemoryManager.NO_TENANT, MemoryUse.LOG);
     }
 
@@ -144,7 +144,8 @@ final class SlotAssembler {
     private void scheduleProposal() {
         if (!isProposing && !queuedCalls.isEmpty()) {
             isProposing = true;
-            loop.schedule(queuedBytes >= TARGET_PROPOSAL_BYTES ? Duration.ZERO : budget.getDelay(), this::combineCalls);
+            long delayNanos = Math.max(0, budget.getDelay().toNanos() - preparationNanos);
+            loop.schedule(Duration.ofNanos(queuedBytes >= TARGET_PROPOSAL_BYTES ? 0 : delayNanos), this::combineCalls);
         }
     }
 
@@ -152,6 +153,7 @@ final class SlotAssembler {
         if (isClosed) {
             return;
         }
+        proposalStartNanos = loop.getNanoTime();
         List<ProposedSlot.Call> calls = new ArrayList<>();
         long sizeBytes = 0;
         while (!queuedCalls.isEmpty() && sizeBytes < TARGET_PROPOSAL_BYTES) {
@@ -195,6 +197,7 @@ final class SlotAssembler {
         if (!proposal.hasVerdicts) {
             proposal.hasVerdicts = true;
             isProposing = false;
+            preparationNanos = loop.getNanoTime() - proposalStartNanos;
             proposal.slot.applyVerdicts(
                     verdicts,
                     call -> call.result().complete(createReturn()),

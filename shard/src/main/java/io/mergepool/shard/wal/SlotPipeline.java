@@ -89,8 +89,6 @@ final class SlotPipeline {
     /** Such a message has at most 1.5 KiB. */
     private static final int RECENT_REQUESTS_PER_MESSAGE = 32;
 
-    private static final int SLOTS_PER_LATENCY = 3;
-
     private static final int MIN_CHECKPOINT_SLOT_COUNT = 16;
     private static final int MAX_CHECKPOINT_SLOT_COUNT = 128;
     private static final int LOG_BYTES_PER_CHECKPOINT_BYTE = 16;
@@ -112,6 +110,9 @@ final class SlotPipeline {
 
     private Slot openSlot;
     private boolean isSealScheduled;
+    /** Those that no assembler uploads. */
+    private int ownSentSlotCount;
+
     private long uncommittedBytes;
     private long storedBytes;
     private String lastCheckpointIndexName;
@@ -139,7 +140,7 @@ final class SlotPipeline {
         this.commitListener = commitListener;
         budget = new SlotBudget(
                 term.loop::getNanoTime, term.configuration.minSlotInterval(), term.configuration.putsPerSecond());
-        uploader = new SlotUploader(term.host.environment.store(), term.store, term.loop, budget, SLOTS_PER_LATENCY);
+        uploader = new SlotUploader(term.host.environment.store(), term.store, term.loop, budget);
         openSlot = new Slot(firstSlot);
         committedEndSlot = firstSlot;
         lastCommitNanos = term.loop.getNanoTime();
@@ -359,11 +360,10 @@ final class SlotPipeline {
         if (openSlot.sizeBytes >= TARGET_SLOT_BYTES) {
             sealSlot(isCheckpointDue());
         }
-        int maxInFlightCount = term.configuration.maxInFlightSlotCount();
-        while (!unsentSlots.isEmpty() && sentSlots.size() < maxInFlightCount) {
+        while (!unsentSlots.isEmpty() && maySendSlot(unsentSlots.getFirst())) {
             sendSlot(unsentSlots.removeFirst());
         }
-        if (!isSealScheduled && !openSlot.isEmpty() && sentSlots.size() < maxInFlightCount) {
+        if (!isSealScheduled && !openSlot.isEmpty() && maySendSlot(openSlot)) {
             isSealScheduled = true;
             // Even a delay of zero lets the requests that are already queued on the loop join the slot.
             term.scheduleTask(budget.getDelay(), () -> {
@@ -374,6 +374,11 @@ final class SlotPipeline {
                 }
             });
         }
+    }
+
+    private boolean maySendSlot(Slot slot) {
+        return sentSlots.size() < term.configuration.maxInFlightSlotCount()
+                && (slot.assembledUpload != null || ownSentSlotCount < term.configuration.getMaxOwnSlotCount());
     }
 
     private boolean isCheckpointDue() {
@@ -475,6 +480,7 @@ final class SlotPipeline {
         }
         byte[] body = SlotCodec.encodeSlot(keys.getFirst(), content, slot.sections);
         slot.encodedBytes = body.length;
+        ownSentSlotCount++;
         return uploader.uploadSlot(
                         keys,
                         body,
@@ -512,6 +518,7 @@ final class SlotPipeline {
 
     private void commitSlot(Slot slot) {
         uncommittedBytes -= slot.sizeBytes;
+        ownSentSlotCount -= slot.assembledUpload == null ? 1 : 0;
         committedEndSlot = slot.number + 1;
         lastCommitNanos = term.loop.getNanoTime();
         trimmableEndSlot = Math.max(

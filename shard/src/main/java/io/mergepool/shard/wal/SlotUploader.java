@@ -25,6 +25,9 @@ final class SlotUploader {
     /** Each sample moves the estimate of the median by this factor. */
     private static final double MEDIAN_STEP = 1.03;
 
+    /** A write waits for its slot for at most this part of the store's median latency, unless the budget is lower. */
+    private static final int SLOTS_PER_LATENCY = 3;
+
     private static final long TRANSFER_BYTES_PER_MILLI = 200_000;
 
     /** Under a higher load, a second PUT of every slot would slow the store down. */
@@ -38,17 +41,13 @@ final class SlotUploader {
     private final RetryingStore retryingStore;
     private final EventLoop loop;
     private final SlotBudget budget;
-    private final double slotsPerLatency;
     private double medianNanos = 20_000_000;
     private double hedgeAllowance;
     private long lastPutNanos;
     /** The mean difference between the latencies of two PUTs. The faster of two saves half of it. */
     private double spreadNanos;
 
-    /** @param slotsPerLatency the most slots that start within the store's median latency, if the budget allows that many */
-    SlotUploader(
-            ObjectStore store, RetryingStore retryingStore, EventLoop loop, SlotBudget budget, double slotsPerLatency) {
-        this.slotsPerLatency = slotsPerLatency;
+    SlotUploader(ObjectStore store, RetryingStore retryingStore, EventLoop loop, SlotBudget budget) {
         this.store = store;
         this.retryingStore = retryingStore;
         this.loop = loop;
@@ -63,7 +62,7 @@ final class SlotUploader {
      */
     CompletableFuture<Boolean> uploadSlot(List<String> keys, byte[] body, double load, TransferClass smallUploadClass) {
         boolean isDuplicated = shouldDuplicate();
-        budget.recordSlot(load, isDuplicated ? 2 : 1, Duration.ofNanos((long) (medianNanos / slotsPerLatency)));
+        budget.recordSlot(load, isDuplicated ? 2 : 1, Duration.ofNanos((long) (medianNanos / SLOTS_PER_LATENCY)));
         if (retryingStore.isThrottled()) {
             budget.recordThrottling();
         }

@@ -165,13 +165,13 @@ final class StreamRecovery {
             return CompletableFuture.completedFuture(emptySlot);
         }
         long lastSlot = listedSlots.last();
-        // A slot of format version 2 has no committed_end_slot.
-        long firstInFlightSlot = lastSlot + 1 - term.configuration.maxInFlightSlotCount();
+        // A slot of format version 2 has no committed_end_slot. Neither has one before the first commit, and so before any assembler.
+        long firstInFlightSlot = lastSlot + 1 - term.configuration.getMaxOwnSlotCount();
         return term.slots
                 .readSlot(lastSlot)
                 .thenApply(content -> Longs.max(
                         emptySlot,
-                        SafetyRule.IN_FLIGHT_LIMIT_PROVES_GAP_COMMITTED.isEnforced() ? firstInFlightSlot : 0,
+                        content.getCommittedEndSlot() == 0 && SafetyRule.IN_FLIGHT_LIMIT_PROVES_GAP_COMMITTED.isEnforced() ? firstInFlightSlot : 0,
                         SafetyRule.LATER_SLOT_PROVES_GAP_COMMITTED.isEnforced() ? content.getCommittedEndSlot() : 0));
     }
 

@@ -30,7 +30,7 @@ class SlotUploaderTest {
         ObjectStore store = createStore(new StoreLatency(p50Millis, p99Millis));
         SlotBudget budget = new SlotBudget(loop::getNanoTime, Duration.ofMillis(4), 30);
         SlotUploader uploader =
-                new SlotUploader(store, new RetryingStore(store, loop, new SplittableRandom(1)), loop, budget, 3);
+                new SlotUploader(store, new RetryingStore(store, loop, new SplittableRandom(1)), loop, budget);
 
         for (int slot = 0;
                 loop.getNanoTime() < Duration.ofSeconds(DURATION_SECONDS).toNanos();
