@@ -28,12 +28,18 @@ import org.jspecify.annotations.Nullable;
  * @param bytes shares no array with another section
  * @param tableEdit the section's only entry if that is a table edit, which {@code bytes} then lacks. A slot stores it once for a range
  *     of shards, and a fetch response once for all
+ * @param isHeader whether {@code bytes} lacks the entries, which an assembler has stored
  */
 record EncodedSection(
         ShardId shard,
         long slot,
         ByteString bytes,
-        @Nullable SharedEntry tableEdit) {
+        @Nullable SharedEntry tableEdit,
+        boolean isHeader) {
+    EncodedSection(ShardId shard, long slot, ByteString bytes, @Nullable SharedEntry tableEdit) {
+        this(shard, slot, bytes, tableEdit, false);
+    }
+
     /** One entry of the sections of {@code shardCount} shards. */
     record SharedEntry(LogEntry entry, int shardCount) {}
 
@@ -118,7 +124,7 @@ record EncodedSection(
                 .setVolume(shard.getVolume())
                 .setForwardedAttachment(shard.lastFetchAttachment)
                 .build();
-        return new EncodedSection(shard.id, slot, header.toByteString(), null);
+        return new EncodedSection(shard.id, slot, header.toByteString(), null, true);
     }
 
     /** Encodes the {@code sections} of one decoded slot. Those of one range keep sharing their entry. */

@@ -1,6 +1,7 @@
 package io.mergepool.shard.wal;
 
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -16,6 +17,9 @@ final class SectionBuffer {
     private long loadedEndSlot;
     /** The owner has the sections below this slot. Only its successor would fetch them. */
     private long fetchedEndSlot;
+
+    /** No header is in a slot from this one on. */
+    private long headerEndSlot;
 
     private long sizeBytes;
 
@@ -53,8 +57,27 @@ final class SectionBuffer {
 
     /** A section that was read from the store replaces its header. */
     void addSection(EncodedSection section) {
+        if (section.isHeader()) {
+            headerEndSlot = section.slot() + 1;
+        }
         EncodedSection replaced = sectionsBySlot.put(section.slot(), section);
         sizeBytes += section.estimateMemoryBytes() - (replaced == null ? 0 : replaced.estimateMemoryBytes());
+    }
+
+    /** Makes the slots of the headers below {@code endSlot} missing. A header serves only the owner that got its section forwarded. */
+    void discardHeaders(long endSlot) {
+        if (liveStartSlot >= Math.min(endSlot, headerEndSlot)) {
+            return;
+        }
+        Iterator<EncodedSection> sections = getSections(liveStartSlot, endSlot).iterator();
+        while (sections.hasNext()) {
+            EncodedSection section = sections.next();
+            if (section.isHeader()) {
+                sections.remove();
+                sizeBytes -= section.estimateMemoryBytes();
+                liveStartSlot = section.slot() + 1;
+            }
+        }
     }
 
     /** Records that the section of {@code slot}, if there is one, has been added from the store. */

@@ -224,6 +224,9 @@ final class SectionDelivery {
         discardFetchedSections(getTargetBufferedBytes() / 2, shard -> !mayChangeOwner(shard));
         long excessBytes = maxBufferedBytes - getTargetBufferedBytes();
         for (StreamShard shard : shards.values()) {
+            if (isOwnerSilent(shard)) {
+                shard.sections.discardHeaders(committedEndSlot);
+            }
             if (excessBytes > 0 && isOwnerSilent(shard)) {
                 excessBytes -= shard.sections.getSizeBytes();
                 shard.sections.discardSections(committedEndSlot);

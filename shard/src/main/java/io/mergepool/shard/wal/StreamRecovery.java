@@ -165,13 +165,17 @@ final class StreamRecovery {
             return CompletableFuture.completedFuture(emptySlot);
         }
         long lastSlot = listedSlots.last();
-        // A slot of format version 2 has no committed_end_slot. Neither has one before the first commit, and so before any assembler.
+        // A slot of format version 2 has no committed_end_slot. Neither has one before the first commit, and so before
+        // any assembler.
         long firstInFlightSlot = lastSlot + 1 - term.configuration.getMaxOwnSlotCount();
         return term.slots
                 .readSlot(lastSlot)
                 .thenApply(content -> Longs.max(
                         emptySlot,
-                        content.getCommittedEndSlot() == 0 && SafetyRule.IN_FLIGHT_LIMIT_PROVES_GAP_COMMITTED.isEnforced() ? firstInFlightSlot : 0,
+                        content.getCommittedEndSlot() == 0
+                                        && SafetyRule.IN_FLIGHT_LIMIT_PROVES_GAP_COMMITTED.isEnforced()
+                                ? firstInFlightSlot
+                                : 0,
                         SafetyRule.LATER_SLOT_PROVES_GAP_COMMITTED.isEnforced() ? content.getCommittedEndSlot() : 0));
     }
 
