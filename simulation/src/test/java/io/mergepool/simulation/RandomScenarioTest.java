@@ -13,11 +13,46 @@ import org.junit.jupiter.api.Test;
 @SlowTest
 class RandomScenarioTest {
     private static final int SEED_COUNT = 150;
+    /** Each change of the product gives the seeds other traces, so a rare event may need more of them. */
+    private static final int MAX_SEED_COUNT = 600;
+
+    private static final Set<String> EXPECTED_EVENT_KINDS = Set.of(
+            "install",
+            "direct append acknowledged",
+            "read after direct append",
+            "stream changed",
+            "log damaged",
+            "node fenced",
+            "merge resumed",
+            "report COMPLETED rejected",
+            "write refused",
+            "statement acknowledged",
+            "statement conflict",
+            "statement as of snapshot",
+            "partition dropped",
+            "table truncated",
+            "retention drop acknowledged",
+            "column added",
+            "bulk commit applied",
+            "blind bulk commit sent",
+            "read of unloaded shard",
+            "late row sent",
+            "row rejected by tombstone",
+            "row accepted after expiry",
+            "long query",
+            "record committed",
+            "record refused",
+            "record outcome unknown",
+            "query of several owners",
+            "slot planned for assembler",
+            "forwarded section missing");
 
     @Test
     void keepsInvariantsOnQuickSeedSet() {
         Set<String> eventKinds = new HashSet<>();
-        for (long seed = 0; seed < SEED_COUNT; seed++) {
+        for (long seed = 0;
+                seed < (eventKinds.containsAll(EXPECTED_EVENT_KINDS) ? SEED_COUNT : MAX_SEED_COUNT);
+                seed++) {
             try {
                 eventKinds.addAll(
                         new RandomScenario(seed).runScenario().getEventCounts().keySet());
@@ -26,35 +61,7 @@ class RandomScenarioTest {
                         "Reproduce with: simulation/run --first-seed " + seed + " --seed-count 1", error);
             }
         }
-        assertThat(eventKinds)
-                .contains(
-                        "install",
-                        "direct append acknowledged",
-                        "read after direct append",
-                        "stream changed",
-                        "log damaged",
-                        "node fenced",
-                        "merge resumed",
-                        "report COMPLETED rejected",
-                        "write refused",
-                        "statement acknowledged",
-                        "statement conflict",
-                        "statement as of snapshot",
-                        "partition dropped",
-                        "table truncated",
-                        "retention drop acknowledged",
-                        "column added",
-                        "bulk commit applied",
-                        "blind bulk commit sent",
-                        "read of unloaded shard",
-                        "late row sent",
-                        "row rejected by tombstone",
-                        "row accepted after expiry",
-                        "long query",
-                        "record committed",
-                        "record refused",
-                        "record outcome unknown",
-                        "query of several owners");
+        assertThat(eventKinds).containsAll(EXPECTED_EVENT_KINDS);
     }
 
     @Test
