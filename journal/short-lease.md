@@ -44,3 +44,9 @@ the node must also miss nine probes in a row. With five, a stall of 0.75 s was e
 - A leader keeps sections until they are flushed, so a takeover reads no slot unless the leader has changed.
 - A new leader reads from both ends of the missing range. The first version alternated one reader between short and long replays, and each batch still took 0.1 s.
 - The successor caches the key indexes and resolves the visibility while the lease runs out.
+
+## The client
+
+A write that had been sent to a paused node waited 1.5 to 1.75 s for the client's probe, and by then most writers had sent one there. A shorter probe
+timeout would also abort queries that have returned rows, on any link that loses two packets. So the timeout stays, and after 40% of it only new requests and
+small ingests move, provided that another node responds.

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.TimeUnit;
+import org.apache.arrow.flight.impl.FlightServiceGrpc;
 import org.jspecify.annotations.Nullable;
 
 /** One gRPC call whose responses are read with flow control, by one thread at a time. */
@@ -39,6 +40,8 @@ final class BlockingCall<Q, R> implements AutoCloseable {
     private volatile boolean isWaitingToSend;
     private @Nullable Event<R> finalEvent;
     private int unreplacedResponseCount;
+    /** True for an ingest that is sent whole. A query may have returned rows, and a streamed ingest may be large. */
+    private boolean isCheapToRepeat;
 
     private BlockingCall(NodeChannel channel, ClientCall<Q, R> call, Duration responseTimeout) {
         this.channel = channel;
@@ -80,6 +83,8 @@ final class BlockingCall<Q, R> implements AutoCloseable {
         channel.connection.getActivity().recordRequestStart(requestBytes);
         call.start(blockingCall.new QueueingListener(requestBytes), headers);
         call.request(PREFETCH_COUNT);
+        blockingCall.isCheapToRepeat = method.getFullMethodName()
+                .equals(FlightServiceGrpc.getDoPutMethod().getFullMethodName());
         return blockingCall;
     }
 
@@ -113,6 +118,7 @@ final class BlockingCall<Q, R> implements AutoCloseable {
      */
     @Nullable
     R streamRequests(Iterator<Q> requests) {
+        isCheapToRepeat = false;
         long startNanos = System.nanoTime();
         long requestBytes = 0;
         boolean isSuccessful = false;
@@ -192,12 +198,15 @@ final class BlockingCall<Q, R> implements AutoCloseable {
         long initialFailedProbeCount = connection.getFailedProbeCount();
         try {
             while (true) {
-                Event<R> event = events.poll(NodeConnection.PROBE_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+                Event<R> event = events.poll(NodeConnection.CHECK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
                 if (event != null) {
                     return event;
                 }
                 if (connection.getFailedProbeCount() != initialFailedProbeCount) {
                     return abortCall("does not respond");
+                }
+                if (isCheapToRepeat && connection.shouldBeAvoided()) {
+                    return abortCall("does not respond, while another server does");
                 }
                 if (System.nanoTime() - startNanos > responseTimeout.toNanos()) {
                     return abortCall("sent no response within responseTimeout=" + responseTimeout);

@@ -15,17 +15,23 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The channels to one server, and whether that server responds. A paused or partitioned process keeps its connection
  * open, so a probe tells it from a server that is busy with a long request. Thread-safe.
  */
 final class NodeConnection {
-    /** A call that has been silent for this long triggers a probe. Also the minimum interval between probes. */
+    /** A call that has been silent for this long triggers a probe, and checks the probe's state again. */
+    static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+    /** The minimum time between probes. */
     static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
 
     static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 
+    /** The part of a probe's timeout after which requests prefer the other servers. */
+    private static final double SUSPICION_FRACTION = 0.4;
     // A failed probe aborts every waiting call. An overloaded server would fail one probe after another and finish no
     // call, so each failure doubles the timeout until the probes have been answered within PROBE_TIMEOUT for a while.
     private static final int MAX_TIMEOUT_DOUBLING_COUNT = 3;
@@ -56,7 +62,10 @@ final class NodeConnection {
     /** A further channel is filled up to this count before the next is used, because requests that share one share wake-ups. */
     static final int TARGET_CHANNEL_INGEST_COUNT = 12;
 
+    private record Probe(NodeChannel channel, long startNanos, long suspicionNanos) {}
+
     private final String address;
+    private final BooleanSupplier hasUnsuspectedServer;
     /** The main channel, and then those for ingests only. */
     private final List<NodeChannel> channels;
 
@@ -65,6 +74,7 @@ final class NodeConnection {
     private final AtomicBoolean isProbeRunning = new AtomicBoolean();
     private volatile long lastProbeEndNanos = System.nanoTime() - PROBE_INTERVAL.toNanos();
     private volatile long failedProbeCount;
+    private volatile @Nullable Probe runningProbe;
     private volatile boolean isResponsive = true;
     private volatile boolean hasResponded;
     private volatile boolean supportsIngestStreams;
@@ -74,7 +84,9 @@ final class NodeConnection {
     /** The server counts as responsive again once this channel answers. */
     private volatile NodeChannel lastProbedChannel;
 
-    NodeConnection(String address, List<ManagedChannel> transports) {
+    /** @param hasUnsuspectedServer whether any of the client's servers is responsive and not {@link #isSuspected} */
+    NodeConnection(String address, List<ManagedChannel> transports, BooleanSupplier hasUnsuspectedServer) {
+        this.hasUnsuspectedServer = hasUnsuspectedServer;
         this.address = address;
         this.channels = transports.stream()
                 .map(transport -> new NodeChannel(this, transport))
@@ -133,6 +145,19 @@ final class NodeConnection {
         return isResponsive;
     }
 
+    /** Returns whether nothing has arrived during the first part of the running probe's timeout. */
+    boolean isSuspected() {
+        Probe probe = runningProbe;
+        return probe != null
+                && System.nanoTime() - probe.suspicionNanos() > 0
+                && !probe.channel().hasReceivedSince(probe.startNanos());
+    }
+
+    /** Returns whether a request that is cheap to repeat should go to another server. */
+    boolean shouldBeAvoided() {
+        return isSuspected() && hasUnsuspectedServer.getAsBoolean();
+    }
+
     /** Returns the fraction, from 0 to 1, of its even share of the requests that the server should receive. */
     double computeWeight(long nowNanos) {
         return Math.clamp((double) (nowNanos - lastRefusalNanos) / SLOW_START_DURATION.toNanos(), 0, 1);
@@ -174,10 +199,14 @@ final class NodeConnection {
         }
         Duration timeout = hasResponded ? PROBE_TIMEOUT.multipliedBy(1L << timeoutDoublingCount) : FIRST_PROBE_TIMEOUT;
         long startNanos = System.nanoTime();
+        Duration uploadDelay = activity.estimateUploadDelay();
+        runningProbe = new Probe(
+                channel,
+                startNanos,
+                startNanos + uploadDelay.toNanos() + (long) (SUSPICION_FRACTION * timeout.toNanos()));
         ClientCall<Empty, Empty> call = channel.transport.newCall(
                 PROBE_METHOD,
-                CallOptions.DEFAULT.withDeadlineAfter(
-                        timeout.plus(activity.estimateUploadDelay()).toMillis(), TimeUnit.MILLISECONDS));
+                CallOptions.DEFAULT.withDeadlineAfter(timeout.plus(uploadDelay).toMillis(), TimeUnit.MILLISECONDS));
         call.start(
                 new ClientCall.Listener<>() {
                     @Override
@@ -208,6 +237,7 @@ final class NodeConnection {
         if (isSilent || lastProbeEndNanos - startNanos > PROBE_TIMEOUT.toNanos()) {
             lastSlowProbeNanos = lastProbeEndNanos;
         }
+        runningProbe = null;
         isProbeRunning.set(false);
     }
 }

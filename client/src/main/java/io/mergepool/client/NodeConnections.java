@@ -33,8 +33,13 @@ final class NodeConnections implements AutoCloseable {
                                         .directExecutor()
                                         .build())
                                 .limit(NodeConnection.CHANNEL_COUNT)
-                                .toList()))
+                                .toList(),
+                        this::hasUnsuspectedServer))
                 .toList();
+    }
+
+    private boolean hasUnsuspectedServer() {
+        return connections.stream().anyMatch(connection -> connection.isResponsive() && !connection.isSuspected());
     }
 
     /** Returns the number of requests that are sleeping before another attempt. */
@@ -66,7 +71,7 @@ final class NodeConnections implements AutoCloseable {
         NodeConnection skippedConnection = null;
         for (int offset = 0; offset < connections.size(); offset++) {
             NodeConnection connection = connections.get((startIndex + offset) % connections.size());
-            if (!connection.isResponsive()) {
+            if (!connection.isResponsive() || connection.shouldBeAvoided()) {
                 connection.requestProbe();
             } else if (failedConnection != null
                     || ThreadLocalRandom.current().nextDouble() < connection.computeWeight(System.nanoTime())) {

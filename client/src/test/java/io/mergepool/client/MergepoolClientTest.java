@@ -15,7 +15,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.LongStream;
+import org.apache.arrow.vector.VectorSchemaRoot;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -138,6 +140,21 @@ class MergepoolClientTest {
         assertThat(retriedCodes)
                 .as("each failed server is tried once")
                 .containsExactly(ErrorCode.UNAVAILABLE, ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void repeatsSmallIngestOnAnotherServerBeforeTheProbeFails() throws IOException {
+        List<String> messages = new CopyOnWriteArrayList<>();
+        try (ServerSocket silentSocket = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
+                MergepoolClient client = connect("127.0.0.1:" + silentSocket.getLocalPort(), node.getAddress());
+                VectorSchemaRoot rows = VectorSchemaRoot.create(FakeNode.SCHEMA, client.getAllocator())) {
+            MergepoolClient listeningClient = client.withRetryListener((error, _) -> messages.add(error.getMessage()));
+            for (int index = 0; index < 6; index++) {
+                listeningClient.ingest("items", rows);
+            }
+        }
+
+        assertThat(messages).singleElement().asString().endsWith("while another server does");
     }
 
     @Test

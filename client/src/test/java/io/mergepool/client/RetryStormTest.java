@@ -61,7 +61,7 @@ class RetryStormTest {
                 .intercept(probes)
                 .build();
         try {
-            NodeConnection connection = new NodeConnection(UNUSED_ADDRESS, List.of(channel));
+            NodeConnection connection = new NodeConnection(UNUSED_ADDRESS, List.of(channel), () -> false);
             connection.recordCallEnd(Status.OK, new Metadata());
             while (connection.getFailedProbeCount() < 5) {
                 connection.requestProbe();
