@@ -16,6 +16,8 @@ import io.mergepool.protocol.LogVolume;
 import io.mergepool.protocol.ShardId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,21 +51,27 @@ record EncodedSection(
     /** A column of a parsed schema takes about 100 bytes besides its name. */
     private static final int HEAP_BYTES_PER_EDIT_BYTE = 4;
 
-    /** Serializes each entry when it is added, while its rows are in the CPU's cache. */
+    /**
+     * Serializes a small entry when it is added, while its rows are in the CPU's cache. From the first large one on, the entries
+     * wait until the section's size is known, so that their rows are copied once.
+     */
     static final class Builder {
-        /** Room for the fields besides the entries. */
-        private static final int HEADER_BYTES = 64;
-
         /** A larger buffer is not kept for the next section. Nor is one of many times the size of its last. */
         private static final int MAX_REUSED_BYTES = 256 << 10;
 
         private static final int MAX_REUSED_CAPACITY_RATIO = 8;
 
+        private static final int MIN_DEFERRED_ROW_BYTES = 1024;
+
+        private final List<LogEntry> deferredEntries = new ArrayList<>();
         private ByteOutput output = new ByteOutput(0);
         private @Nullable SharedEntry tableEdit;
 
         void addTableEdit(SharedEntry edit) {
-            if (output.getSize() == 0 && tableEdit == null && SafetyRule.TABLE_EDIT_IS_HELD_ONCE.isEnforced()) {
+            if (output.getSize() == 0
+                    && deferredEntries.isEmpty()
+                    && tableEdit == null
+                    && SafetyRule.TABLE_EDIT_IS_HELD_ONCE.isEnforced()) {
                 tableEdit = edit;
             } else {
                 addEntry(edit.entry());
@@ -72,23 +80,32 @@ record EncodedSection(
 
         void addEntry(LogEntry entry) {
             if (tableEdit != null) {
-                encodeEntry(tableEdit.entry());
+                LogEntry edit = tableEdit.entry();
                 tableEdit = null;
+                addEntry(edit);
             }
-            encodeEntry(entry);
+            if (!deferredEntries.isEmpty() || entry.getRows().size() >= MIN_DEFERRED_ROW_BYTES) {
+                deferredEntries.add(entry);
+            } else {
+                int offset = output.getSize();
+                output.setSize(encodeEntry(entry, output.reserve(computeEntryBytes(entry)), offset));
+            }
         }
 
-        private void encodeEntry(LogEntry entry) {
-            int sizeBytes = CodedOutputStream.computeMessageSize(LogSection.ENTRIES_FIELD_NUMBER, entry);
-            int offset = output.getSize();
-            byte[] data = output.reserve(sizeBytes + HEADER_BYTES);
+        private static int computeEntryBytes(LogEntry entry) {
+            return CodedOutputStream.computeMessageSize(LogSection.ENTRIES_FIELD_NUMBER, entry);
+        }
+
+        /** Returns the end of the entry in {@code data}. */
+        private static int encodeEntry(LogEntry entry, byte[] data, int offset) {
+            int sizeBytes = computeEntryBytes(entry);
             try {
                 CodedOutputStream.newInstance(data, offset, sizeBytes)
                         .writeMessage(LogSection.ENTRIES_FIELD_NUMBER, entry);
             } catch (IOException error) {
                 throw new UncheckedIOException(error);
             }
-            output.setSize(offset + sizeBytes);
+            return offset + sizeBytes;
         }
 
         /** Call it after the last entry. The builder is then empty, and its buffer need not grow again for a similar section. */
@@ -100,17 +117,22 @@ record EncodedSection(
                     .setVolume(volume)
                     .build()
                     .toByteArray();
-            output.writeBytes(header, 0, header.length);
-            byte[] data = output.getData();
-            int sizeBytes = output.getSize();
-            boolean isReused = data.length <= Math.min(MAX_REUSED_BYTES, (long) MAX_REUSED_CAPACITY_RATIO * sizeBytes);
-            // Only sizeBytes counts toward the leader's memory, so an array with much unused capacity is not kept.
-            ByteString bytes = isReused || data.length - sizeBytes > sizeBytes / 16
-                    ? ByteString.copyFrom(data, 0, sizeBytes)
-                    : UnsafeByteOperations.unsafeWrap(data, 0, sizeBytes);
-            output = isReused ? output : new ByteOutput(0);
+            int sizeBytes = output.getSize() + header.length;
+            for (LogEntry entry : deferredEntries) {
+                sizeBytes = Math.addExact(sizeBytes, computeEntryBytes(entry));
+            }
+            byte[] data = Arrays.copyOf(output.getData(), sizeBytes);
+            int offset = output.getSize();
+            for (LogEntry entry : deferredEntries) {
+                offset = encodeEntry(entry, data, offset);
+            }
+            System.arraycopy(header, 0, data, offset, header.length);
+            if (output.getData().length > Math.min(MAX_REUSED_BYTES, (long) MAX_REUSED_CAPACITY_RATIO * sizeBytes)) {
+                output = new ByteOutput(0);
+            }
             output.setSize(0);
-            EncodedSection section = new EncodedSection(shard, slot, bytes, tableEdit);
+            deferredEntries.clear();
+            EncodedSection section = new EncodedSection(shard, slot, UnsafeByteOperations.unsafeWrap(data), tableEdit);
             tableEdit = null;
             return section;
         }

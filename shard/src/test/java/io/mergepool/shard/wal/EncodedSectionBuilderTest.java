@@ -10,6 +10,7 @@ import io.mergepool.protocol.ShardId;
 import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class EncodedSectionBuilderTest {
@@ -47,9 +48,31 @@ final class EncodedSectionBuilderTest {
     }
 
     @Test
-    void allocatesOneCopyOfSimilarSection() {
+    void keepsOrderOfSmallAndLargeEntries() {
+        List<LogEntry> entries = Stream.of(
+                        createEntries("a", 10, 2), createEntries("b", 5000, 1), createEntries("c", 10, 1))
+                .flatMap(List::stream)
+                .toList();
+
+        assertThat(EncodedSection.parseSection(buildSection(entries).bytes()).getEntriesList())
+                .isEqualTo(entries);
+    }
+
+    @Test
+    void allocatesOneCopyOfLargeEntriesAfterSmallSection() {
         List<LogEntry> entries = createEntries("a", 2500, 12);
         int sizeBytes = buildSection(entries).bytes().size();
+        buildSection(createEntries("b", 10, 1));
+        assertAllocatesOneCopy(entries, sizeBytes);
+    }
+
+    @Test
+    void allocatesOneCopyOfSimilarSection() {
+        List<LogEntry> entries = createEntries("a", 900, 30);
+        assertAllocatesOneCopy(entries, buildSection(entries).bytes().size());
+    }
+
+    private void assertAllocatesOneCopy(List<LogEntry> entries, int sizeBytes) {
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         long startBytes = threads.getCurrentThreadAllocatedBytes();
 
