@@ -63,10 +63,12 @@ public final class Keys {
 
     private static long computeSeededHash(long seed, byte[] data, int start, int end) {
         long hash = seed;
-        for (int position = start; position < end; position += Long.BYTES) {
-            hash = mixBits(hash ^ Bytes.getPaddedLong(data, position, end - position));
+        int position = start;
+        for (; position + Long.BYTES <= end; position += Long.BYTES) {
+            hash = mixBits(hash ^ Bytes.getLong(data, position));
         }
-        return hash * MULTIPLIER;
+        return (position == end ? hash : mixBits(hash ^ Bytes.getPaddedLong(data, position, end - position)))
+                * MULTIPLIER;
     }
 
     public static long computeHash(long value) {

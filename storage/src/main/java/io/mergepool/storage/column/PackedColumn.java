@@ -36,12 +36,18 @@ public final class PackedColumn implements ColumnPage {
     public PackedColumn(long[] values, boolean @Nullable [] nulls, int rowCount, @Nullable BytesVector dictionary) {
         this.dictionary = dictionary;
         this.nullBits = nulls == null ? null : packFlags(nulls, rowCount);
-        long[] laneValues = nullBits == null ? values : replaceNulls(values, nullBits, rowCount);
-        long leastValue = rowCount == 0 ? 0 : laneValues[0];
-        long greatestValue = leastValue;
+        int firstValueRow = 0;
+        while (firstValueRow < rowCount && nulls != null && nulls[firstValueRow]) {
+            firstValueRow++;
+        }
+        // NULL rows get the value of another row, so that they do not widen the lanes.
+        long replacement = firstValueRow < rowCount ? values[firstValueRow] : 0;
+        long leastValue = replacement;
+        long greatestValue = replacement;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            leastValue = Math.min(leastValue, laneValues[rowIndex]);
-            greatestValue = Math.max(greatestValue, laneValues[rowIndex]);
+            long value = readValue(values, nullBits, rowIndex, replacement);
+            leastValue = Math.min(leastValue, value);
+            greatestValue = Math.max(greatestValue, value);
         }
         min = leastValue;
         max = greatestValue;
@@ -51,7 +57,7 @@ public final class PackedColumn implements ColumnPage {
         // Filters read whole groups of 64 lanes, and every access is 8 bytes wide.
         lanes = new byte[Math.ceilDiv(rowCount, Long.SIZE) * Long.SIZE * laneBytes + Long.BYTES];
         if (laneBytes > 0) {
-            writeLanes(laneValues, rowCount, min, laneBytes, lanes);
+            writeLanes(values, nullBits, rowCount, min, laneBytes, lanes);
         }
     }
 
@@ -70,9 +76,10 @@ public final class PackedColumn implements ColumnPage {
                 values, strings.nulls(), rowCount, new BytesVector(strings.data(), strings.offsets(), null, null));
     }
 
-    private static void writeLanes(long[] values, int rowCount, long min, int laneBytes, byte[] lanes) {
+    private static void writeLanes(
+            long[] values, long @Nullable [] nullBits, int rowCount, long min, int laneBytes, byte[] lanes) {
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            Bytes.setLong(lanes, rowIndex * laneBytes, values[rowIndex] - min);
+            Bytes.setLong(lanes, rowIndex * laneBytes, readValue(values, nullBits, rowIndex, min) - min);
         }
     }
 
@@ -91,20 +98,9 @@ public final class PackedColumn implements ColumnPage {
         return setBits == 0 ? null : words;
     }
 
-    /** Returns a copy in which NULL rows have the value of another row, so that they do not widen the lanes. */
-    private static long[] replaceNulls(long[] values, long[] nullBits, int rowCount) {
-        int firstValueRow = 0;
-        while (firstValueRow < rowCount && isBitSet(nullBits, firstValueRow)) {
-            firstValueRow++;
-        }
-        long replacement = firstValueRow < rowCount ? values[firstValueRow] : 0;
-        long[] copy = Arrays.copyOf(values, rowCount);
-        for (int wordIndex = 0; wordIndex < nullBits.length; wordIndex++) {
-            for (long word = nullBits[wordIndex]; word != 0; word &= word - 1) {
-                copy[(wordIndex << 6) + Long.numberOfTrailingZeros(word)] = replacement;
-            }
-        }
-        return copy;
+    private static long readValue(long[] values, long @Nullable [] nullBits, int rowIndex, long replacement) {
+        long nullMask = nullBits == null ? 0 : nullBits[rowIndex >>> 6] << ~rowIndex >> 63;
+        return values[rowIndex] ^ ((values[rowIndex] ^ replacement) & nullMask);
     }
 
     private static boolean isBitSet(long[] words, int index) {

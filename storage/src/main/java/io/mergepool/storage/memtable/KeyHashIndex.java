@@ -86,7 +86,7 @@ public final class KeyHashIndex {
             sequences[count] = findCandidate(rows, hashes[index]);
             count += rows.sequences.containsSequence(sequences[count]) ? 1 : 0;
         }
-        rows.prefetchRows(sequences, count);
+        rows.prefetchRows(sequences, 0, count);
     }
 
     private void prefetchSlots(long[] hashes, int start, int end) {

@@ -3,6 +3,8 @@ package io.mergepool.storage.memtable;
 import io.mergepool.format.ColumnType;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.encoding.ByteOutput;
+import io.mergepool.format.encoding.Prefetcher;
 import io.mergepool.format.key.DroppedPartitions;
 import io.mergepool.format.key.Keys;
 import io.mergepool.format.vector.BytesVector;
@@ -180,12 +182,23 @@ public final class Memtable {
         cursor.setKey(chunk.keyData, chunk.getKeyStart(rowIndex), chunk.getKeyStart(rowIndex + 1));
     }
 
-    public int sumKeyLengths(long[] rowSequences) {
-        int totalLength = 0;
-        for (long sequence : rowSequences) {
-            totalLength = Math.addExact(totalLength, getKeyLength(sequence));
+    /** Returns the keys of {@code rowSequences}, in their order. */
+    public BytesVector copyKeys(long[] rowSequences) {
+        int[] offsets = new int[rowSequences.length + 1];
+        for (int index = 0; index < rowSequences.length; index++) {
+            offsets[index + 1] = Math.addExact(offsets[index], getKeyLength(rowSequences[index]));
         }
-        return totalLength;
+        byte[] data = new byte[Math.addExact(offsets[rowSequences.length], ByteOutput.PADDING_BYTES)];
+        for (int start = 0; start < rowSequences.length; start += Prefetcher.BATCH_SIZE) {
+            int end = Math.min(rowSequences.length, start + Prefetcher.BATCH_SIZE);
+            prefetchRows(rowSequences, start, end);
+            for (int index = start; index < end; index++) {
+                MemoryChunk chunk = getChunk(rowSequences[index]);
+                int keyStart = chunk.getKeyStart(MemoryChunk.getRowIndex(rowSequences[index]));
+                System.arraycopy(chunk.keyData, keyStart, data, offsets[index], offsets[index + 1] - offsets[index]);
+            }
+        }
+        return new BytesVector(data, offsets, null, null);
     }
 
     /** Returns the shortest prefix of {@code rowSequences} whose keys have at least {@code targetBytes}, or all of them. */
@@ -211,10 +224,10 @@ public final class Memtable {
                 chunk.keyData, chunk.getKeyStart(rowIndex), chunk.getKeyStart(rowIndex + 1), key, start, end);
     }
 
-    /** Reads the keys and the visibility of the first {@code count} sequences, so that the cache misses overlap. */
-    void prefetchRows(long[] rowSequences, int count) {
+    /** Reads the keys and the visibility of {@code rowSequences[start, end)}, so that the cache misses overlap. */
+    void prefetchRows(long[] rowSequences, int start, int end) {
         long sum = 0;
-        for (int index = 0; index < count; index++) {
+        for (int index = start; index < end; index++) {
             MemoryChunk chunk = getChunk(rowSequences[index]);
             int rowIndex = MemoryChunk.getRowIndex(rowSequences[index]);
             byte[] keyData = chunk.keyData;

@@ -134,7 +134,7 @@ public final class UnsearchedWrites {
         }
         long[] selectedSequences = rows.limitKeyBytes(oldestSequences, MAX_SEARCH_KEY_BYTES);
         sortByKey(selectedSequences, rows);
-        BytesVector keys = VisibilityResolver.readKeys(rows, selectedSequences);
+        BytesVector keys = rows.copyKeys(selectedSequences);
         KeyResolver.Result result = KeyResolver.findLocalRows(searchedRuns, keys, selectedSequences.length);
         long[] locations = new long[selectedSequences.length];
         for (int index = 0; index < locations.length; index++) {

@@ -5,14 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.vector.BytesVector;
-import io.mergepool.format.vector.ColumnBuilder;
 import io.mergepool.storage.cache.ConcurrencyLimit;
 import io.mergepool.storage.file.BaseFile;
 import io.mergepool.storage.file.FileSet;
 import io.mergepool.storage.index.KeyIndexCursor;
 import io.mergepool.storage.index.KeyResolver.SkippedSearch;
 import io.mergepool.storage.memtable.Memtable;
-import io.mergepool.storage.scan.KeyCursor;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -303,7 +301,7 @@ public final class VisibilityResolver {
         int writeCount = startWriteIndex;
         if (sequences.length > 0) {
             long[] slice = requireNonNull(rows).limitKeyBytes(sequences, MAX_SLICE_KEY_BYTES);
-            applyWrites(file, pageIndex, slice, readKeys(rows, slice), cursor);
+            applyWrites(file, pageIndex, slice, rows.copyKeys(slice), cursor);
             writeCount += slice.length;
         }
         finishPage(file, pageIndex, page, writeCount);
@@ -314,25 +312,6 @@ public final class VisibilityResolver {
     private synchronized void hideRecoveredRows(BaseFile file, int pageIndex, BitSet rowsInPage) {
         int startRow = file.reader.getPageStartRow(pageIndex);
         rowsInPage.stream().forEach(rowInPage -> file.hideRow(startRow + rowInPage));
-    }
-
-    static BytesVector readKeys(Memtable rows, long[] sequences) {
-        ColumnBuilder keys = new ColumnBuilder(true, sequences.length, rows.sumKeyLengths(sequences));
-        KeyCursor cursor = new KeyCursor() {
-            private int index = -1;
-
-            @Override
-            public boolean advanceRow() {
-                if (++index < sequences.length) {
-                    rows.readKey(sequences[index], this);
-                }
-                return index < sequences.length;
-            }
-        };
-        while (cursor.advanceRow()) {
-            keys.appendBytes(cursor.keyData, cursor.keyStart, cursor.keyEnd);
-        }
-        return (BytesVector) keys.build();
     }
 
     private void applyWrites(BaseFile file, int pageIndex, long[] sequences, BytesVector keys, KeyIndexCursor cursor) {
