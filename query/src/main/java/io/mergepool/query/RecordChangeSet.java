@@ -124,19 +124,23 @@ public final class RecordChangeSet implements ChangeSet {
 
     /** Returns the rows that were added, as one batch for each table. That copy is not retained, because an ingest keeps the originals. */
     public List<TableRows> listRows() {
-        return buffersByTableId.values().stream()
-                .map(buffer -> new TableRows(
-                        buffer.table(), RowBatches.concatenate(buffer.batches().getBatches())))
-                .toList();
+        List<TableRows> tables = new ArrayList<>(buffersByTableId.size());
+        for (TableBuffer buffer : buffersByTableId.values()) {
+            tables.add(new TableRows(
+                    buffer.table(), RowBatches.concatenate(buffer.batches().getBatches())));
+        }
+        return tables;
     }
 
     @Override
     public CompletableFuture<CommitOutcome> commitChanges(@Nullable RequestId requestId, CommitRequest header) {
         // The concatenated rows are garbage once they are encoded.
         try (MemoryReservation copy = memory.createChild()) {
-            if (buffersByTableId.values().stream()
-                    .anyMatch(buffer -> buffer.batches().getBatches().size() > 1)) {
-                copy.forceReserveBytes(sizeBytes);
+            for (TableBuffer buffer : buffersByTableId.values()) {
+                if (buffer.batches().getBatches().size() > 1) {
+                    copy.forceReserveBytes(sizeBytes);
+                    break;
+                }
             }
             return session.commitRecord(listRows(), requestId, header);
         }

@@ -44,11 +44,11 @@ public record Session(
     /** Calls {@link Warehouse#commitRecord} with the memory that it needs. */
     public CompletableFuture<CommitOutcome> commitRecord(
             List<TableRows> writes, @Nullable RequestId requestId, CommitRequest header) {
-        return callWithCopies(
-                writes.stream()
-                        .mapToLong(write -> RowBatches.estimateSizeBytes(write.rows()))
-                        .sum(),
-                () -> warehouse.commitRecord(writes, requestId, header));
+        long sizeBytes = 0;
+        for (TableRows write : writes) {
+            sizeBytes += RowBatches.estimateSizeBytes(write.rows());
+        }
+        return callWithCopies(sizeBytes, () -> warehouse.commitRecord(writes, requestId, header));
     }
 
     /** Reserves the encoded rows and their copy in the messages to other nodes, until the result of {@code write} completes. */

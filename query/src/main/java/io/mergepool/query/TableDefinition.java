@@ -51,6 +51,9 @@ public record TableDefinition(
 
     /** Returns this definition with the columns hidden that are not in {@code columnIndexes}. */
     public TableDefinition retainNames(BitSet columnIndexes) {
+        if (columnIndexes.nextClearBit(0) >= schema.columns().size()) {
+            return this;
+        }
         List<String> names = listColumnNames();
         return renameColumns(IntStream.range(0, names.size())
                 .mapToObj(index -> columnIndexes.get(index) ? names.get(index) : Column.createHiddenName(index))

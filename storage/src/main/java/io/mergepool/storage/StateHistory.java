@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BiPredicate;
-import java.util.stream.Stream;
 
 /**
  * The recent states of one {@link ShardTable}, by commit position. A retained state keeps its files, its in-memory rows and the
@@ -221,24 +220,25 @@ public final class StateHistory {
 
     /** Returns the approximate heap size of what the retained states keep alive beyond the latest state. */
     public long measureRetainedBytes() {
-        List<ShardState> states;
+        List<Memtable> retainedRows = new ArrayList<>();
+        ShardState oldest;
         ShardState latest;
         synchronized (pins) {
-            if (versions.size() + pendingBatches.size() <= 1) {
+            if (versions.isEmpty() || versions.size() + pendingBatches.size() == 1) {
                 return 0;
             }
-            states = Stream.concat(
-                            versions.stream().map(version -> version.state),
-                            pendingBatches.stream().map(Batch::previousState))
-                    .toList();
+            for (Version version : versions) {
+                retainedRows.add(version.state.memoryRows());
+            }
+            pendingBatches.forEach(
+                    batch -> retainedRows.add(batch.previousState().memoryRows()));
+            oldest = versions.getFirst().state;
             latest = latestState;
         }
-        long startOffset = states.getFirst().snapshotStart().getPosition().getByteOffset();
+        long startOffset = oldest.snapshotStart().getPosition().getByteOffset();
         // A table edit starts a new change log. Searches for earlier snapshots may extend the former one beyond it.
         return Math.max(0, latest.snapshotStart().getPosition().getByteOffset() - startOffset)
-                + latest.memoryRows()
-                        .measureRemovedBytes(
-                                states.stream().map(ShardState::memoryRows).toList());
+                + latest.memoryRows().measureRemovedBytes(retainedRows);
     }
 
     void close() {

@@ -83,10 +83,12 @@ public final class StoreHealth {
     }
 
     private synchronized Optional<String> findFailure(Predicate<Failure> predicate) {
-        return failuresByRequest.values().stream()
-                .filter(predicate)
-                .map(Failure::message)
-                .findFirst();
+        for (Failure failure : failuresByRequest.values()) {
+            if (predicate.test(failure)) {
+                return Optional.of(failure.message());
+            }
+        }
+        return Optional.empty();
     }
 
     /** Returns the age of the oldest unfinished request whose latest failure is of {@code kind}, or 0. */

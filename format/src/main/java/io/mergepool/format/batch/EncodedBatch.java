@@ -216,13 +216,20 @@ public final class EncodedBatch {
         return decodeAll(List.of(this));
     }
 
+    public static int countRows(List<EncodedBatch> batches) {
+        int rowCount = 0;
+        for (EncodedBatch batch : batches) {
+            rowCount = Math.addExact(rowCount, batch.rowCount);
+        }
+        return rowCount;
+    }
+
     /** Decodes one or more batches with the same columns into one. A dictionary of the result may repeat an entry. */
     public static RowBatch decodeAll(List<EncodedBatch> batches) {
         List<EncodedColumn> firstColumns = batches.getFirst().columns;
-        int rowCount = 0;
+        int rowCount = countRows(batches);
         for (EncodedBatch batch : batches) {
             checkFormat(batch.columns.size() == firstColumns.size(), "column count", batch.columns.size());
-            rowCount = Math.addExact(rowCount, batch.rowCount);
         }
         List<ColumnVector> vectors = new ArrayList<>(firstColumns.size());
         long[] scratch = new long[rowCount];
@@ -248,10 +255,12 @@ public final class EncodedBatch {
     private static ColumnVector decodeColumn(
             List<EncodedBatch> batches, int columnIndex, boolean isBytes, long[] values) {
         boolean[] nulls = null;
+        boolean hasDictionary = false;
         int firstRow = 0;
         for (EncodedBatch batch : batches) {
             EncodedColumn column = batch.columns.get(columnIndex);
             checkFormat(isBytes == (column.strings != null), "type of column", columnIndex);
+            hasDictionary |= batch.hasDictionary(columnIndex);
             batch.unpackValues(column.getRowValues(), values, firstRow);
             if (!column.presence.isAllPresent()) {
                 nulls = nulls == null ? new boolean[values.length] : nulls;
@@ -262,7 +271,7 @@ public final class EncodedBatch {
         if (!isBytes) {
             return new LongVector(values, nulls);
         }
-        return batches.stream().anyMatch(batch -> batch.hasDictionary(columnIndex))
+        return hasDictionary
                 ? decodeCodedStrings(batches, columnIndex, values, nulls)
                 : decodePlainStrings(batches, columnIndex, values, nulls);
     }

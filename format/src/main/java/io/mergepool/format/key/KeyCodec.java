@@ -1,8 +1,5 @@
 package io.mergepool.format.key;
 
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import io.mergepool.format.ColumnType;
@@ -48,8 +45,14 @@ public final class KeyCodec {
 
     private KeyCodec(List<ColumnType> columnTypes, List<Integer> keyColumnIndexes, int distributionColumnCount) {
         this.keyColumnIndexes = List.copyOf(keyColumnIndexes);
-        this.keyTypes = ImmutableList.copyOf(Lists.transform(keyColumnIndexes, columnTypes::get));
-        this.fixedLength = Iterables.any(keyTypes, ColumnType::isBytes) ? -1 : keyTypes.size() * Long.BYTES;
+        ColumnType[] types = new ColumnType[keyColumnIndexes.size()];
+        boolean hasBytesColumn = false;
+        for (int keyIndex = 0; keyIndex < types.length; keyIndex++) {
+            types[keyIndex] = columnTypes.get(keyColumnIndexes.get(keyIndex));
+            hasBytesColumn |= types[keyIndex].isBytes();
+        }
+        this.keyTypes = List.of(types);
+        this.fixedLength = hasBytesColumn ? -1 : types.length * Long.BYTES;
         this.distributionCodec = distributionColumnCount == keyColumnIndexes.size()
                 ? this
                 : new KeyCodec(columnTypes, keyColumnIndexes.subList(0, distributionColumnCount));

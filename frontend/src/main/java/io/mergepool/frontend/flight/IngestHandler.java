@@ -4,7 +4,6 @@ import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 import static io.mergepool.query.value.SqlErrors.createUnsupported;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
 import io.grpc.Context;
 import io.mergepool.common.ErrorCode;
@@ -38,7 +37,9 @@ import io.mergepool.sql.parse.TableNames;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -198,11 +199,15 @@ final class IngestHandler implements PutHandler {
     }
 
     private void retainBatch(ArrowStreamDecoder.DecodedBatch batch, ColumnVector[] writtenVectors) {
-        Set<ColumnVector> sources = Sets.newIdentityHashSet();
-        sources.addAll(batch.rows().columns());
-        Arrays.stream(writtenVectors).forEach(sources::remove);
-        long sizeBytes =
-                RowBatches.estimateSizeBytes(new RowBatch(batch.rows().rowCount(), List.copyOf(sources), null));
+        Set<ColumnVector> countedVectors = Collections.newSetFromMap(new IdentityHashMap<>(writtenVectors.length));
+        Collections.addAll(countedVectors, writtenVectors);
+        List<ColumnVector> sources = new ArrayList<>();
+        for (ColumnVector source : batch.rows().columns()) {
+            if (countedVectors.add(source)) {
+                sources.add(source);
+            }
+        }
+        long sizeBytes = RowBatches.estimateSizeBytes(new RowBatch(batch.rows().rowCount(), sources, null));
         convertedSourceBytes += sizeBytes;
         hasAllBatches = !writer.hasStagedRows() && convertedSourceBytes <= MAX_RETAINED_SOURCE_BYTES;
         if (hasAllBatches) {

@@ -58,6 +58,9 @@ public final class FormerTypeHashes {
     }
 
     void addBatch(int rowCount, ColumnConverter converter) {
+        if (hashes.isEmpty()) {
+            return;
+        }
         for (Candidate candidate : List.copyOf(hashes.keySet())) {
             try {
                 ColumnVector values = converter.convertColumn(candidate.columnIndex(), candidate.type());

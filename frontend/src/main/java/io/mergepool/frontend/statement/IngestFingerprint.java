@@ -25,9 +25,10 @@ final class IngestFingerprint {
     private int rowCount;
 
     IngestFingerprint(List<Column> columns) {
-        this.columnHashes = columns.stream()
-                .mapToLong(column -> Fingerprints.hashColumnName(column.name()))
-                .toArray();
+        this.columnHashes = new long[columns.size()];
+        for (int index = 0; index < columnHashes.length; index++) {
+            columnHashes[index] = Fingerprints.hashColumnName(columns.get(index).name());
+        }
     }
 
     void addRows(RowBatch rows) {
@@ -71,6 +72,9 @@ final class IngestFingerprint {
 
     /** Returns nothing if the rows have no value in one of {@code replacedIndexes}, the {@code columns} that had another type. */
     Optional<TypedContent> findTypedContent(List<Column> columns, Set<Integer> replacedIndexes) {
+        if (replacedIndexes.isEmpty()) {
+            return Optional.empty();
+        }
         return replacedIndexes.stream()
                 .filter(nonNullColumnIndexes::get)
                 .map(columns::get)

@@ -32,6 +32,8 @@ import io.mergepool.shard.ShardHost;
 import io.mergepool.shard.ledger.CommitRecords;
 import io.mergepool.shard.wal.CommitMessages;
 import io.mergepool.shard.wal.CommitSender;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,7 +41,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Sends each batch as one commit record to the leader of its tenant's home stream. Thread-safe. */
@@ -95,11 +96,13 @@ public final class BatchRouter {
     private TableWrite encodeWrite(TableRows tableRows, CommitRequest header) {
         TableDefinition table = tableRows.table();
         TableWrite.Builder write = TableWrite.newBuilder().setTableId(table.tableId());
+        Map<Integer, ShardBatch> headersByShardIndex = new LinkedHashMap<>();
+        for (TableWrite other : header.getWritesList()) {
+            if (other.getTableId() == table.tableId()) {
+                other.getBatchesList().forEach(batch -> headersByShardIndex.put(batch.getShardIndex(), batch));
+            }
+        }
         if (tableRows.rows().rowCount() > 0) {
-            Map<Integer, ShardBatch> headersByShardIndex = header.getWritesList().stream()
-                    .filter(other -> other.getTableId() == table.tableId())
-                    .flatMap(other -> other.getBatchesList().stream())
-                    .collect(Collectors.toMap(ShardBatch::getShardIndex, batch -> batch));
             KeyCodec keyCodec = catalog.getSnapshot().getActiveTable(table).keyCodec();
             for (ShardBatch batch : CommitMessages.createBatches(tableRows.rows(), keyCodec, table.shardCount())) {
                 ShardBatch batchHeader = headersByShardIndex.get(batch.getShardIndex());
@@ -109,11 +112,11 @@ public final class BatchRouter {
                                 : batch.toBuilder().mergeFrom(batchHeader).build());
             }
         }
-        header.getWritesList().stream()
-                .filter(other -> other.getTableId() == table.tableId())
-                .flatMap(other -> other.getBatchesList().stream())
-                .filter(ShardBatch::hasBulk)
-                .forEach(write::addBatches);
+        for (ShardBatch batchHeader : headersByShardIndex.values()) {
+            if (batchHeader.hasBulk()) {
+                write.addBatches(batchHeader);
+            }
+        }
         return write.build();
     }
 
@@ -135,7 +138,10 @@ public final class BatchRouter {
         if (storeRefusal.isPresent() && !writes.isEmpty()) {
             return CompletableFuture.failedFuture(new MergepoolException(ErrorCode.UNAVAILABLE, storeRefusal.get()));
         }
-        List<TableDefinition> tables = writes.stream().map(TableRows::table).toList();
+        List<TableDefinition> tables = new ArrayList<>(writes.size());
+        for (TableRows write : writes) {
+            tables.add(write.table());
+        }
         CommitRequest.Builder request =
                 header.toBuilder().clearWrites().setCatalogPrecondition(createPrecondition(caller, tables, header));
         writes.forEach(write -> request.addWrites(encodeWrite(write, header)));
@@ -166,12 +172,13 @@ public final class BatchRouter {
                 precondition.addPositionalTableIds(table.tableId());
             }
         }
-        List<TableRead> reads = request.getReadSet().getTablesList();
-        reads.forEach(read -> snapshot.checkDefinition(read.getTableId(), read.getTableVersion()));
-        return precondition
-                .addAllReadTableIds(
-                        reads.stream().map(TableRead::getTableId).distinct().toList())
-                .build();
+        for (TableRead read : request.getReadSet().getTablesList()) {
+            snapshot.checkDefinition(read.getTableId(), read.getTableVersion());
+            if (!precondition.getReadTableIdsList().contains(read.getTableId())) {
+                precondition.addReadTableIds(read.getTableId());
+            }
+        }
+        return precondition.build();
     }
 
     /** Sends {@code request} again after an edit that leaves its meaning unchanged, such as the drop of a column that it omits. */
@@ -207,9 +214,10 @@ public final class BatchRouter {
                 .exceptionally(error -> {
                     throw convertError(tables, GrpcErrors.toMergepoolException(error));
                 });
-        int batchCount = request.getWritesList().stream()
-                .mapToInt(TableWrite::getBatchesCount)
-                .sum();
+        int batchCount = 0;
+        for (TableWrite write : request.getWritesList()) {
+            batchCount += write.getBatchesCount();
+        }
         if (batchCount == 0) {
             return commit.get();
         }

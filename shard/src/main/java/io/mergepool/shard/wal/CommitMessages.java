@@ -1,6 +1,5 @@
 package io.mergepool.shard.wal;
 
-import com.google.common.collect.Lists;
 import com.google.protobuf.UnsafeByteOperations;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ErrorReason;
@@ -44,7 +43,11 @@ public final class CommitMessages {
         if (keys != null && sizeBytes <= GrpcServers.MAX_MESSAGE_BYTES / 2) {
             addKeyHashes(batches, rows, keys, shardIndexes, shardCount);
         }
-        return List.copyOf(Lists.transform(batches, ShardBatch.Builder::build));
+        List<ShardBatch> builtBatches = new ArrayList<>(batches.size());
+        for (ShardBatch.Builder batch : batches) {
+            builtBatches.add(batch.build());
+        }
+        return builtBatches;
     }
 
     /** Gives each batch its part of one array, with the hashes of its tombstones before those of its upserts. */

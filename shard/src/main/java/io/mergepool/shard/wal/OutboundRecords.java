@@ -2,6 +2,7 @@ package io.mergepool.shard.wal;
 
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.CommitRequest;
+import io.mergepool.protocol.ShardBatch;
 import io.mergepool.protocol.TableWrite;
 import java.util.HashMap;
 import java.util.Map;
@@ -37,9 +38,14 @@ final class OutboundRecords {
     }
 
     static boolean hasRows(CommitRequest request) {
-        return request.getWritesList().stream()
-                .flatMap(write -> write.getBatchesList().stream())
-                .anyMatch(batch -> !batch.getRows().isEmpty());
+        for (TableWrite write : request.getWritesList()) {
+            for (ShardBatch batch : write.getBatchesList()) {
+                if (!batch.getRows().isEmpty()) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     void setWindowBytes(long sizeBytes) {

@@ -331,10 +331,12 @@ public final class ShardLog {
 
     /** Completes, on any thread, when {@code shards} have published the slots below the commit position {@code position}. */
     public static CompletableFuture<Void> awaitPosition(List<ShardLog> shards, long position) {
-        CompletableFuture<Void> publication = HostContext.combineFutures(
-                shards.stream().map(shard -> shard.addPositionWait(position)).toList());
+        List<CompletableFuture<Void>> publications = new ArrayList<>(shards.size());
+        for (ShardLog shard : shards) {
+            publications.add(shard.addPositionWait(position));
+        }
         shards.forEach(shard -> shard.follower.startFetch());
-        return publication;
+        return HostContext.combineFutures(publications);
     }
 
     private CompletableFuture<Void> addPositionWait(long position) {

@@ -24,6 +24,9 @@ public record TableEdits(List<SchemaMessage> schemas, List<PartitionTombstone> t
 
     /** Returns the sequence up to which every row is deleted. */
     public OptionalLong findTruncatedSequence() {
+        if (tombstones.isEmpty()) {
+            return OptionalLong.empty();
+        }
         return tombstones.stream()
                 .filter(DroppedPartitions::isTruncation)
                 .mapToLong(PartitionTombstone::getMaxSequence)

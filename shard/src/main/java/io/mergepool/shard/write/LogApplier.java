@@ -174,6 +174,7 @@ public final class LogApplier implements ShardLog.Subscriber {
         long rowCount = 0;
         long expandedBytes = 0;
         for (LogEntry entry : batches) {
+            delivery.tableEditCount += ShardLog.isTableEdit(entry) ? 1 : 0;
             if (shard.getLog().isOwnEntry(entry)) {
                 shard.getWriter().handleReceivedWrite(delivery.publication);
             } else {
@@ -194,8 +195,7 @@ public final class LogApplier implements ShardLog.Subscriber {
         shard.getBacklog().addUnflushedRows(rowCount, expandedBytes);
         lastWriteNanos = position.arrivalNanos();
         addDelivery(delivery);
-        delivery.tableEditCount =
-                (int) batches.stream().filter(ShardLog::isTableEdit).count();
+
         delivery.hasBulkEntry = batches.getFirst().hasBulk();
         if (delivery.hasBulkEntry) {
             // Passes the entry to the flusher without waiting for the next fetch.
@@ -271,13 +271,19 @@ public final class LogApplier implements ShardLog.Subscriber {
     }
 
     private void publishGroup(List<Delivery> deliveries) {
-        if (deliveries.stream().anyMatch(delivery -> delivery.exceedsMemory)) {
-            publisher.stopPublishing();
+        List<LogEntry> entries = new ArrayList<>();
+        boolean startsHistory = false;
+        for (Delivery delivery : deliveries) {
+            if (delivery.exceedsMemory) {
+                publisher.stopPublishing();
+            }
+            entries.addAll(delivery.newEntries);
+            startsHistory |= delivery.startsHistory;
         }
-        if (deliveries.stream().anyMatch(delivery -> !delivery.newEntries.isEmpty())) {
-            deliveries.getFirst().commit = publishEntries(deliveries);
+        if (!entries.isEmpty()) {
+            deliveries.getFirst().commit = publishEntries(deliveries, entries);
         }
-        if (deliveries.stream().anyMatch(delivery -> delivery.startsHistory)) {
+        if (startsHistory) {
             shard.getTable().startHistory(deliveries.getLast().position.endSlot());
         }
         for (Delivery delivery : deliveries) {
@@ -292,10 +298,7 @@ public final class LogApplier implements ShardLog.Subscriber {
         shard.getKeySearches().handlePublication();
     }
 
-    private @Nullable Commit publishEntries(List<Delivery> deliveries) {
-        List<LogEntry> entries = deliveries.stream()
-                .flatMap(delivery -> delivery.newEntries.stream())
-                .toList();
+    private @Nullable Commit publishEntries(List<Delivery> deliveries, List<LogEntry> entries) {
         Delivery first = deliveries.getFirst();
         LogPosition position =
                 first.position.withEndSlot(deliveries.getLast().position.endSlot());

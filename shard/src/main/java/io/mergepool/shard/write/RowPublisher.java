@@ -305,10 +305,11 @@ final class RowPublisher {
             Deque<Integer> acceptedCounts,
             MemoryReservation memory) {
         ShardTable table = tableError == null && shard.isLoaded() ? shard.getTable() : null;
-        int rowCount = group.stream().mapToInt(EncodedBatch::getRowCount).sum();
-        long publicationBytes = group.stream()
-                .mapToLong(PreparedBatch::estimatePublicationBytes)
-                .sum();
+        int rowCount = EncodedBatch.countRows(group);
+        long publicationBytes = 0;
+        for (EncodedBatch batch : group) {
+            publicationBytes += PreparedBatch.estimatePublicationBytes(batch);
+        }
         if (snapshot == null && shard.getSchema().versioning() == null) {
             memory.setBytes(table == null ? 0 : publicationBytes);
             group.forEach(batch -> acceptedCounts.add(batch.getRowCount()));
