@@ -30,7 +30,7 @@ A silent owner's room lasts about 1.3 s at this rate, so every further second of
 | A short lease for every node | Three more PUTs a second, $39 a month, for idle nodes too. Not built |
 | Claims without a revocation, fenced only by the manifest and the attachment | No request, but it changes what pins and the sender check rely on. Not built |
 | A lease that a peer grants | No request, but a second lease protocol. Not built |
-| **0.75 s, while the node's room would not last through the default lease** | Chosen. About 1% of such a node's request price |
+| **0.75 s, while the node's room would not last through the default lease** | Chosen. About 2% of such a node's request price |
 
 The first version made reads check the short lease, so a store stall of 0.5 s would have stopped them. They need no lease to be right: the leader
 delivers nothing after a successor's `OPEN`, and the successor deletes no file for 8 s. They keep the default timeout, and the more frequent renewals

@@ -7,7 +7,9 @@ import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.ListenerOptions;
 import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.Empty;
+import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.NodeStatus;
+import io.mergepool.store.StoredMessages;
 import io.mergepool.testsupport.ExpectedFailure;
 import io.mergepool.testsupport.SlowTest;
 import java.nio.file.Path;
@@ -54,6 +56,35 @@ class BalancingTest {
         StorageNode node = startReadyNode(ROW_COUNT);
 
         assertThat(readStatus(node).getOwnedShardCount()).isEqualTo(4);
+    }
+
+    @Test
+    void claimsShardsAfterTheirOwnerHasHandedThemOver() throws Exception {
+        StoreGate claims = group.holdRequests("b"::equals, "get", "/version");
+        StorageNode node = group.startNode("b");
+        claims.arrival().get();
+
+        assertThat(group.listKeys().stream().filter(key -> key.endsWith("/manifest")))
+                .map(key -> StoredMessages.decodeMessage(
+                        key, group.store.get(key).join().orElseThrow().body(), Manifest.parser()))
+                .filteredOn(manifest -> manifest.getOwnerId().isEmpty())
+                .hasSize(4);
+        claims.release().complete(null);
+        assertThat(connect(node).queryRows("SELECT count(*) FROM items")).containsExactly(List.of(ROW_COUNT));
+    }
+
+    @Test
+    void claimsShardsOfLostMemberDuringItsRemoval() throws Exception {
+        StorageNode node = startReadyNode(2 * ROW_COUNT);
+        StoreGate removal = group.holdRequests("b"::equals, "putIfMatch", "/catalog/default");
+
+        firstNode.close();
+
+        while (readStatus(node).getOwnedShardCount() < 8) {
+            Thread.sleep(20);
+        }
+        removal.release().complete(null);
+        assertThat(connect(node).queryRows("SELECT count(*) FROM items")).containsExactly(List.of(ROW_COUNT));
     }
 
     @Test

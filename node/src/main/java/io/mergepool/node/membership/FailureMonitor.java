@@ -4,11 +4,13 @@ import io.mergepool.node.catalog.Catalog;
 import io.mergepool.node.routing.Peers;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.GroupCatalog;
+import io.mergepool.protocol.GroupMember;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.ShardHost;
 import io.mergepool.shard.ownership.NodeMember;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Shortens the takeover from a node that appears to have failed: it reads that node's lease more often, and prefetches
@@ -98,11 +100,15 @@ final class FailureMonitor {
     }
 
     private void prefetchShards(String failedNodeId) {
-        GroupCatalog.Builder next = catalog.getSnapshot().getMessage().toBuilder();
-        Membership.removeMembers(next, member -> member.getNodeId().equals(failedNodeId));
-        for (ShardId shard :
-                Placement.assignOwnerlessShards(next).get(host.getStatus().getNodeName())) {
+        for (ShardId shard : listGainedShards(member -> member.getNodeId().equals(failedNodeId))) {
             var _ = host.prefetchShard(shard, /* resolvesVisibility= */ true);
         }
+    }
+
+    /** Returns the shards that this node gets when the catalog removes the members that match {@code isLost}. */
+    List<ShardId> listGainedShards(Predicate<GroupMember> isLost) {
+        GroupCatalog.Builder next = catalog.getSnapshot().getMessage().toBuilder();
+        Membership.removeMembers(next, isLost);
+        return Placement.assignOwnerlessShards(next).get(host.getStatus().getNodeName());
     }
 }

@@ -71,7 +71,7 @@ public final class Membership implements AutoCloseable {
         this.peers = peers;
         this.host = host;
         this.reconciler = new ShardReconciler(catalog, peers, host);
-        this.balancer = new ShardBalancer(self, catalog, peers, host, wakeUps::release);
+        this.balancer = new ShardBalancer(self, catalog, peers, host, reconciler, wakeUps::release);
         this.reserveUpdater = new ReserveUpdater(self, peers, host, wakeUps::release);
         this.probes = new ShortLeaseProbes(peers::sendProbe, System.nanoTime());
         this.linkMonitor = new LinkMonitor(probes::sendProbe);
@@ -191,7 +191,7 @@ public final class Membership implements AutoCloseable {
                 peers.pruneConnections();
                 // Read first, so that the missing shards include those of every member that this version lacks.
                 GroupCatalog earlierCatalog = catalog.getSnapshot().getMessage();
-                isReconciled = reconciler.reconcileShards(balancer.getIncomingShards());
+                isReconciled = reconciler.reconcileShards();
                 reserveUpdater.updateReserve(
                         earlierCatalog, reconciler.getMissingShards().isEmpty());
                 if (!balancer.takeShards(reconciler.getMissingShards())) {
@@ -263,6 +263,7 @@ public final class Membership implements AutoCloseable {
                     member -> LOGGER.info("Removing a member without a lease: node={}", member.getNodeName()));
             // Not awaited, so that the takeover starts as soon as any node's update is seen.
             removal = peers.startUpdate((_, builder) -> removeMembers(builder, deadMembers::contains));
+            reconciler.acquireDuringUpdate(failureMonitor.listGainedShards(deadMembers::contains), removal);
         }
     }
 

@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -84,8 +83,8 @@ final class ShardBalancer {
     private final Catalog catalog;
     private final Peers peers;
     private final ShardHost host;
+    private final ShardReconciler reconciler;
     private final Runnable stepListener;
-    private final Set<ShardId> incomingShards = ConcurrentHashMap.newKeySet();
 
     private CatalogSnapshot plannedSnapshot = CatalogSnapshot.EMPTY;
     private List<ShardId> plannedShards = List.of();
@@ -101,11 +100,18 @@ final class ShardBalancer {
     private long lastProgressNanos = nextStepNanos;
 
     /** @param stepListener runs on any thread when a step has ended */
-    ShardBalancer(GroupMember self, Catalog catalog, Peers peers, ShardHost host, Runnable stepListener) {
+    ShardBalancer(
+            GroupMember self,
+            Catalog catalog,
+            Peers peers,
+            ShardHost host,
+            ShardReconciler reconciler,
+            Runnable stepListener) {
         this.self = self;
         this.catalog = catalog;
         this.peers = peers;
         this.host = host;
+        this.reconciler = reconciler;
         this.stepListener = stepListener;
     }
 
@@ -120,18 +126,12 @@ final class ShardBalancer {
         return advanceSteps(missingShards, nowNanos) && (joinDeadlineNanos == null || nowNanos - joinDeadlineNanos < 0);
     }
 
-    /** Returns the shards that the running step may acquire before the placement assigns them to this node. */
-    Set<ShardId> getIncomingShards() {
-        return incomingShards;
-    }
-
     private boolean advanceSteps(Set<ShardId> missingShards, long nowNanos) {
         if (step != null) {
             if (step.isDone()) {
                 // Only the next call's missingShards are sure to include those of this step.
                 lastOutcome = step.join();
                 step = null;
-                incomingShards.clear();
                 awaitedShards = null;
                 stepListener.run();
             }
@@ -202,14 +202,13 @@ final class ShardBalancer {
                 .toList());
     }
 
-    /** The claims take about as long as the catalog's update. After any failure of the handover, the placement still moves the shards. */
+    /** After any failure of the handover, the placement still moves the shards. */
     private CompletableFuture<?> moveShards(CatalogSnapshot planned, List<ShardId> selectedShards) {
         List<ShardId> shards = Placement.takeShards(
                 catalog.getSnapshot().getMessage().toBuilder(),
                 planned.getMessage(),
                 self.getNodeName(),
                 selectedShards);
-        incomingShards.addAll(shards);
         return Futures.collectResults(shards.stream()
                         .map(shard -> requestHandover(planned, shard))
                         .toList())
@@ -217,9 +216,10 @@ final class ShardBalancer {
                         .thenRun(() -> {})
                         .completeOnTimeout(null, FINAL_PREFETCH_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS))
                 .thenCompose(_ -> {
-                    shards.forEach(shard -> startAcquisition(planned, shard));
-                    return peers.startUpdate((_, builder) ->
+                    CompletableFuture<CatalogSnapshot> update = peers.startUpdate((_, builder) ->
                             Placement.takeShards(builder, planned.getMessage(), self.getNodeName(), shards));
+                    reconciler.acquireDuringUpdate(shards, update);
+                    return update;
                 });
     }
 
@@ -234,12 +234,6 @@ final class ShardBalancer {
                         .createStub(Peers.CALL_TIMEOUT)
                         .handOverShard(request, observer))
                 .exceptionally(_ -> Empty.getDefaultInstance());
-    }
-
-    private void startAcquisition(CatalogSnapshot snapshot, ShardId shard) {
-        String tenantName =
-                snapshot.findPlacement(shard.getTableId()).orElseThrow().getTenantName();
-        var _ = host.acquireShard(shard, snapshot.getHomeStream(tenantName));
     }
 
     private CompletableFuture<Selection> selectShards(CatalogSnapshot snapshot, List<ShardId> candidates) {

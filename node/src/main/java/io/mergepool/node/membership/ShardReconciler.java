@@ -12,6 +12,7 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.ShardHost;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,6 +31,7 @@ final class ShardReconciler {
     private final Set<ShardId> busyShards = ConcurrentHashMap.newKeySet();
     private final Set<ShardId> droppedShards = ConcurrentHashMap.newKeySet();
     private final Set<ShardId> failingShards = ConcurrentHashMap.newKeySet();
+    private final Map<ShardId, CompletableFuture<?>> updatesByIncomingShard = new ConcurrentHashMap<>();
     private final Set<ShardId> missingShards = new HashSet<>();
 
     ShardReconciler(Catalog catalog, Peers peers, ShardHost host) {
@@ -39,15 +41,29 @@ final class ShardReconciler {
     }
 
     /**
-     * Starts the missing transitions, and returns whether none was missing. One thread calls it.
-     *
-     * @param incomingShards those that this node may own before the placement assigns them to it
+     * Acquires {@code shards} during the {@code update} of the catalog that is expected to assign them to this node, which takes about as
+     * long as their claims. Those that it does not assign are released afterwards. Thread-safe.
      */
-    boolean reconcileShards(Set<ShardId> incomingShards) {
+    void acquireDuringUpdate(List<ShardId> shards, CompletableFuture<?> update) {
+        CatalogSnapshot snapshot = catalog.getSnapshot();
+        for (ShardId shard : shards) {
+            snapshot.findPlacement(shard.getTableId())
+                    .filter(table -> !table.getIsDropping())
+                    .ifPresent(table -> {
+                        updatesByIncomingShard.put(shard, update);
+                        var _ = host.acquireShard(shard, snapshot.getHomeStream(table.getTenantName()));
+                    });
+        }
+    }
+
+    /** Starts the missing transitions, and returns whether none was missing. One thread calls it. */
+    boolean reconcileShards() {
+        // The snapshot then includes these updates.
+        updatesByIncomingShard.values().removeIf(CompletableFuture::isDone);
         CatalogSnapshot snapshot = catalog.getSnapshot();
         Set<ShardId> ownedShards = Set.copyOf(host.getReadableShards());
         Set<ShardId> assignedShards = new HashSet<>();
-        boolean isReconciled = true;
+        boolean isReconciled = updatesByIncomingShard.isEmpty();
         missingShards.clear();
         for (CatalogTable table : snapshot.getMessage().getTablesList()) {
             List<String> nodeNames = table.getNodeNamesList();
@@ -74,7 +90,7 @@ final class ShardReconciler {
             }
         }
         for (ShardId shard : ownedShards) {
-            if (!assignedShards.contains(shard) && !incomingShards.contains(shard)) {
+            if (!assignedShards.contains(shard) && !updatesByIncomingShard.containsKey(shard)) {
                 isReconciled = false;
                 startTransition(shard, "release", host::releaseShard);
             }
