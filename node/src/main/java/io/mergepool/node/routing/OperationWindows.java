@@ -25,8 +25,14 @@ final class OperationWindows {
 
     /** Starts {@code request} once the tenant's window has room, unless the current call is cancelled by then. */
     <T> CompletableFuture<T> runRequest(String tenantName, int weight, Supplier<CompletableFuture<T>> request) {
-        CompletableFuture<Void> admission = permits.acquirePermits(tenantName, weight);
-        CompletableFuture<T> result = admission.isDone()
+        return startAfterAdmission(permits.acquirePermits(tenantName, weight), request, executor)
+                .whenComplete((_, _) -> permits.releasePermits(tenantName, weight));
+    }
+
+    /** Starts {@code request} on {@code executor} if it has to wait, unless the current call is cancelled by then. */
+    static <T> CompletableFuture<T> startAfterAdmission(
+            CompletableFuture<Void> admission, Supplier<CompletableFuture<T>> request, Executor executor) {
+        return admission.isDone() && !admission.isCompletedExceptionally()
                 ? Futures.startOperation(request)
                 : admission.thenComposeAsync(
                         _ -> {
@@ -36,6 +42,5 @@ final class OperationWindows {
                             return request.get();
                         },
                         Context.current().fixedContextExecutor(executor));
-        return result.whenComplete((_, _) -> permits.releasePermits(tenantName, weight));
     }
 }
