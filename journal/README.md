@@ -88,6 +88,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 
 - [One owner of a node's memory](node-memory.md)
 - [The log leader's memory](leader-memory.md)
+- [The log leader's work for waiting records](leader-fairness.md)
 - [An audit of a node's buffers](memory-audit.md)
 - [One tenant's concurrency](tenant-concurrency.md)
 - [Storage node throughput](node-throughput.md)

@@ -50,5 +50,6 @@ earlier edit, where a whole schema does not. Sharing the entry covers both old a
 
 - Slots commit in order, so a small write still waits for the rows that are already in slots. With 60 writers of up to 50 MB, and four nodes on three shared
   cores, a quiet tenant's slowest write took 7.5 s. In those 50 s, with one kill, 207 ingests of 4 MB were stored, three of 20 MB and none of 50 MB.
+  The large ones [starve outside the leader](bugs/small-writes-starve-large-ingest.md).
 - The read-back of a fence has no known size. It meets a large slot only if that lands between the listing and the fence.
 - In a slot of 0.4.0, a shard with both rows and an edit has its own copy of the schema, which a replay parses.

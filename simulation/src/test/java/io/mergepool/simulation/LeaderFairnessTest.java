@@ -4,16 +4,23 @@ import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.ReadSet;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.TableRead;
 import io.mergepool.shard.write.BacklogBound;
+import io.mergepool.testsupport.DetectsRemoval;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -119,6 +126,24 @@ class LeaderFairnessTest {
         script.simulator.waitForResult(sendRecord(concurrentUpdate));
     }
 
+    @Test
+    void abandonedRecordKeepsNoPriorityForAnEvaluation() {
+        SimulatedStatement first = createUpdate(0);
+        acquirePriority(first, 0);
+        CommitRequest.Builder request = evaluateStatement(createUpdate(0)).toBuilder();
+        request.getReadSetBuilder().setPriorityMillis(LONG_PRIORITY.toMillis());
+        CompletableFuture<?> abandonedCall = script.owner.host.commitRecord(0, request.build(), _ -> {
+            throw new MergepoolException(ErrorCode.UNAVAILABLE, "The client has cancelled the call");
+        });
+        script.waitUntil(abandonedCall::isDone);
+        script.simulator.waitForResult(first.executeStatement(Duration.ZERO));
+
+        CompletableFuture<?> update = createUpdate(0).executeStatement(Duration.ZERO);
+
+        assertThat(script.simulator.runUntil(update::isDone, Duration.ofSeconds(2)))
+                .isTrue();
+    }
+
     private void repeatUpdate(long id) {
         var _ = createUpdate(id).executeStatement(Duration.ofMillis(20)).thenRun(() -> repeatUpdate(id));
     }
@@ -145,6 +170,87 @@ class LeaderFairnessTest {
         assertThat(script.simulator.runUntil(commit::isDone, Duration.ofSeconds(5)))
                 .isTrue();
         assertThat(commit.exceptionNow()).matches(SimulatedStatement::isConflict);
+    }
+
+    /** Returns a statement whose record fills the budget for large records of {@link #restartWithSmallCapacity}. */
+    private SimulatedStatement createLargeStatement() {
+        return createStatement(new long[0], LongStream.range(0, 300).toArray());
+    }
+
+    private void restartWithSmallCapacity() {
+        script.leaderCapacityBytes = 64 << 10;
+        script.restartOwner();
+    }
+
+    @DetectsRemoval(SafetyRule.QUEUED_STATEMENT_HOLDS_NO_BUDGET)
+    void queuedStatementsLeaveTheBudgetToEarlierOneAndToFeed() {
+        restartWithSmallCapacity();
+        SimulatedStatement first = createLargeStatement();
+        acquirePriority(first, 0);
+        List<? extends CompletableFuture<?>> laterCalls = Stream.generate(
+                        () -> createLargeStatement().executeStatement(Duration.ZERO))
+                .limit(5)
+                .toList();
+        script.simulator.advanceTime(Duration.ofSeconds(41));
+        assertThat(laterCalls).noneMatch(CompletableFuture::isDone);
+
+        CompletableFuture<?> calls = script.commitRows(
+                        script.createUpserts(1, LongStream.range(300, 600).toArray()))
+                .thenCompose(_ -> first.executeStatement(Duration.ZERO));
+
+        assertThat(script.simulator.runUntil(calls::isDone, Duration.ofSeconds(3)))
+                .isTrue();
+        assertThat(calls).isCompleted();
+        waitForAll(laterCalls);
+        assertThat(script.simulator.getEventCounts()).containsEntry("statement conflict", 1L + laterCalls.size());
+    }
+
+    @Test
+    void transactionBeyondTheWindowEndsAtItsFirstConflict() {
+        restartWithSmallCapacity();
+        for (int index = 0; index < 5; index++) {
+            repeatUpdate(0);
+        }
+        script.simulator.advanceTime(Duration.ofSeconds(1));
+
+        CompletableFuture<?> commit = sendRecord(evaluateTransaction(createLargeStatement()));
+
+        assertThat(script.simulator.runUntil(commit::isDone, Duration.ofSeconds(5)))
+                .isTrue();
+        assertThat(commit.exceptionNow()).matches(SimulatedStatement::isConflict);
+    }
+
+    private CompletableFuture<?> commitRow(SimulatedNode sender, ShardId shard, int nameLength) {
+        RowBatch row = new RowBatchBuilder(script.cluster.table.schema().getColumnTypes())
+                .appendUpsert(0L, 1L, "n".repeat(nameLength), 1L, 0L)
+                .build();
+        return sender.writer.commitRows(Map.of(shard, BatchCodec.encode(row)), null);
+    }
+
+    private boolean hasRow(ShardId shard) {
+        return !TestTable.readRows(script.simulator, script.owner.host.acquireSnapshot(shard))
+                .isEmpty();
+    }
+
+    @Test
+    void fetchDeliversSmallSectionBeforeAllSectionsOfOtherTenant() {
+        SimulatedNode leader = script.owner;
+        script.owner = script.startNode("second");
+        List<ShardId> busyShards = IntStream.range(0, 32)
+                .mapToObj(index -> ShardId.newBuilder().setTableId(10 + index).build())
+                .toList();
+        busyShards.forEach(shard -> script.createShard(shard, "busy"));
+        script.createShard(QUIET_SHARD, "quiet");
+        script.cluster.network.setLatency(Duration.ofMillis(200));
+        script.simulator.advanceTime(Duration.ofSeconds(1));
+        waitForAll(busyShards.stream()
+                .map(shard -> commitRow(leader, shard, 1 << 20))
+                .toList());
+
+        script.simulator.waitForResult(commitRow(leader, QUIET_SHARD, 1));
+        script.waitUntil(() -> hasRow(QUIET_SHARD));
+
+        assertThat(busyShards.stream().filter(this::hasRow)).hasSizeLessThanOrEqualTo(busyShards.size() / 2);
     }
 
     /** No owner may decode the rows. */

@@ -41,6 +41,8 @@ final class CommitAdmission {
     private static final long MIN_CONFLICT_BYTES = 16L << 10;
     private static final long MAX_CONFLICT_BYTES = 32L << 20;
 
+    final StatementReservations reservations;
+
     private final LeaderTerm term;
     private final Map<ShardId, StreamShard> shards;
     private final SlotPipeline pipeline;
@@ -82,7 +84,9 @@ final class CommitAdmission {
         this.conflicts = new ConflictDetector(pipeline.getOpenSlot(), term.loop.getNanoTime(), conflictBytes);
         this.retries = new CommitRetries(term, pipeline, this::tryCommit);
         this.chains = new RecordChains(retries::signalCondition);
-        this.priorities = new StatementPriorities(term, conflictBytes, retries::signalCondition);
+        this.priorities = new StatementPriorities(term, conflictBytes);
+        priorities.addChangeListener(retries::signalCondition);
+        this.reservations = new StatementReservations(term, priorities);
         this.tombstoneHolds = new TombstoneHolds(shards, pipeline, priorities, bulkCommits);
         this.lastDemandId = term.number << DEMAND_NUMBER_BITS;
     }
@@ -335,12 +339,11 @@ final class CommitAdmission {
         // A chain has the priority of its first record.
         Optional<WaitCondition> delay =
                 commit.readSet.getChainIndex() == 0 ? priorities.findDelay(commit) : Optional.empty();
-        commit.isDelayedByStatement = delay.isPresent();
-        if (delay.isPresent()) {
-            commit.blockedBatches.clear();
-            if (tryWait(commit, List.of(delay.get()), false) && keys != null) {
-                priorities.addPriority(commit, keys);
-            }
+        // A transaction is not evaluated again, so after a conflict it has nothing to wait for.
+        commit.isDelayedByStatement =
+                delay.isPresent() && !(commit.readSet.getPriorityMillis() == 0 && hasConflict(commit));
+        if (commit.isDelayedByStatement) {
+            waitForPriority(commit, delay.orElseThrow());
             return false;
         }
         if (keys == null) {
@@ -350,11 +353,34 @@ final class CommitAdmission {
             refuseCommit(commit, createRepeatError("its snapshot is of a later term"));
             return false;
         }
-        if (conflicts.hasConflict(commit, keys, pipeline.getOpenSlot(), tombstoneHolds.coversSnapshot(commit))) {
+        if (hasConflict(commit)) {
             refuseConflict(commit, keys);
             return false;
         }
         return checkPredecessor(commit, keys);
+    }
+
+    private boolean hasConflict(PendingCommit commit) {
+        return commit.statementKeys != null
+                && conflicts.hasConflict(
+                        commit, commit.statementKeys, pipeline.getOpenSlot(), tombstoneHolds.coversSnapshot(commit));
+    }
+
+    /** A record in a budget is returned, and its sender then waits in {@link StatementReservations}. */
+    private void waitForPriority(PendingCommit commit, WaitCondition change) {
+        commit.blockedBatches.clear();
+        if (commit.statementKeys != null) {
+            priorities.addPriority(commit, commit.statementKeys);
+        }
+        if (commit.isQueued()
+                && term.memory.records.isInBudget(commit.result)
+                && SafetyRule.QUEUED_STATEMENT_HOLDS_NO_BUDGET.isEnforced()) {
+            priorities.extendPriority(
+                    commit.record.getTenantName(), commit.readSet.getStatementId(), commit.request.getRecordBytes());
+            refuseCommit(commit, createRepeatError("a conflicting statement is still running"));
+        } else {
+            tryWait(commit, List.of(change), false);
+        }
     }
 
     /** Returns false if {@code commit} waits for the record whose row it has read, or is refused because that is not logged. */
@@ -489,11 +515,8 @@ final class CommitAdmission {
         if (SafetyRule.REFUSED_RECORD_IS_NEVER_LOGGED.isEnforced()) {
             stopWaiting(commit);
         }
-        boolean isQueued = commit.isDelayedByStatement
-                && (commit.statementKeys != null
-                        || commit.findPartitionDropTableId().isPresent());
         answerCommit(
-                commit, LogResponse.newBuilder().setRefusal(refusal.toBuilder().setIsQueued(isQueued)));
+                commit, LogResponse.newBuilder().setRefusal(refusal.toBuilder().setIsQueued(commit.isQueued())));
     }
 
     private void answerCommit(PendingCommit commit, LogResponse.Builder response) {
@@ -583,7 +606,7 @@ final class CommitAdmission {
         conflicts.expireSnapshots(pipeline.getOpenSlot(), term.loop.getNanoTime());
         for (PendingCommit commit : waitingCommits.listCommits()) {
             if (commit.isDelayedByStatement && commit.statementKeys != null) {
-                priorities.renewPriority(commit);
+                priorities.keepQueuedPriority(commit);
             }
             Optional<ShardId> shard = term.hasElapsed(commit.arrivalNanos, MAX_WAIT_WITHOUT_OWNER)
                     ? findShardWithoutOwner(commit)

@@ -116,6 +116,7 @@ public final class CommitSender {
                 .setTenantName(request.getCommit().getRecord().getTenantName())
                 .setSizeBytes(operation.getRecordBytes())
                 .setHasRows(OutboundRecords.hasRows(request.getCommit()))
+                .setStatementId(request.getCommit().getReadSet().getStatementId())
                 .setWaitedNanos(nowNanos - reservationStartNanos.orElseThrow());
         var _ = connection
                 .callLeader(LogRequest.newBuilder().setReservationRequest(reservation))
@@ -125,6 +126,9 @@ public final class CommitSender {
                         return;
                     }
                     hasFailedCall |= error != null;
+                    if (error == null && response.getRefusal().getIsQueued()) {
+                        startNanos = context.loop.getNanoTime();
+                    }
                     scheduleRetry(
                             error == null
                                     ? CommitMessages.createError(response.getRefusal())

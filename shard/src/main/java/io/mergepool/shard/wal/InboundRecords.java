@@ -1,5 +1,6 @@
 package io.mergepool.shard.wal;
 
+import com.google.common.collect.Sets;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ErrorReason;
 import io.mergepool.common.EventLoop;
@@ -15,6 +16,7 @@ import io.mergepool.shard.HostContext;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -34,7 +36,7 @@ final class InboundRecords {
     private static final long MAX_BUDGET_BYTES = 256L << 20;
 
     /** The sender then checks whether its write is cancelled, and asks again. A stopped sender thus soon leaves the queue. */
-    private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(1);
+    static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(1);
 
     private static final Duration ARRIVAL_TIMEOUT = Duration.ofSeconds(1);
 
@@ -55,6 +57,7 @@ final class InboundRecords {
     private final RecordBudget recordsWithoutRows;
 
     private final Map<Long, Reservation> reservationsById = new HashMap<>();
+    private final Set<CompletableFuture<LogResponse>> callsInBudgets = Sets.newIdentityHashSet();
     private long nextReservationId;
     private long usedWindowBytes;
     private volatile long windowBytes;
@@ -141,9 +144,13 @@ final class InboundRecords {
     private void grantReservation(
             RecordBudget budget, ReservationRequest request, CompletableFuture<LogResponse> result) {
         long id = nextReservationId++;
-        Duration timeout = ARRIVAL_TIMEOUT.plus(ARRIVAL_TIMEOUT_PER_BYTE.multipliedBy(request.getSizeBytes()));
+        Duration timeout = computeArrivalTimeout(request.getSizeBytes());
         reservationsById.put(id, new Reservation(budget, request, loop.schedule(timeout, () -> cancelReservation(id))));
         result.complete(LogResponse.newBuilder().setReservationId(id).build());
+    }
+
+    static Duration computeArrivalTimeout(long sizeBytes) {
+        return ARRIVAL_TIMEOUT.plus(ARRIVAL_TIMEOUT_PER_BYTE.multipliedBy(sizeBytes));
     }
 
     /** Does nothing if the reservation's record has arrived. */
@@ -170,7 +177,7 @@ final class InboundRecords {
                 request.hasReservationId() ? reservationsById.remove(request.getReservationId()) : null;
         if (reservation != null) {
             reservation.expiry().cancel();
-            var _ = result.whenComplete((_, _) -> releaseReservation(reservation));
+            holdBudget(result, () -> releaseReservation(reservation));
             return true;
         }
         if ((!request.hasReservationId() && usedWindowBytes + sizeBytes <= capacityBytes / WINDOW_DIVISOR)
@@ -183,10 +190,23 @@ final class InboundRecords {
         String tenantName = request.getCommit().getRecord().getTenantName();
         RecordBudget budget = selectBudget(sizeBytes, OutboundRecords.hasRows(request.getCommit()));
         if (budget.tryAddArrivedBytes(tenantName, sizeBytes)) {
-            var _ = result.whenComplete((_, _) -> budget.releaseBytes(tenantName, sizeBytes));
+            holdBudget(result, () -> budget.releaseBytes(tenantName, sizeBytes));
             return true;
         }
         return false;
+    }
+
+    private void holdBudget(CompletableFuture<LogResponse> result, Runnable release) {
+        callsInBudgets.add(result);
+        var _ = result.whenComplete((_, _) -> {
+            callsInBudgets.remove(result);
+            release.run();
+        });
+    }
+
+    /** Returns whether the record that {@code result} answers counts toward a budget, and not toward its sender's window. */
+    boolean isInBudget(CompletableFuture<LogResponse> result) {
+        return callsInBudgets.contains(result);
     }
 
     private void addWindowBytes(long changeBytes) {

@@ -149,6 +149,12 @@ final class PendingCommit {
                 : OptionalLong.empty();
     }
 
+    /** Returns whether this is a statement or a partition drop that waits for a statement, which may take long. */
+    boolean isQueued() {
+        return isDelayedByStatement
+                && (statementKeys != null || findPartitionDropTableId().isPresent());
+    }
+
     List<WaitCondition> listShardConditions() {
         return blockedBatches.stream()
                 .<WaitCondition>map(batch -> new WaitCondition.ShardChange(batch.shardId))

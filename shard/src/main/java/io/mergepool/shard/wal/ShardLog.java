@@ -92,6 +92,7 @@ public final class ShardLog {
     double recentRowCount;
     double creditFraction;
 
+    final String tenantName;
     final IssuedCredit issuedCredit = new IssuedCredit();
 
     ShardLog(
@@ -104,6 +105,7 @@ public final class ShardLog {
         this.context = context;
         this.groupLog = groupLog;
         this.id = manifest.getShard();
+        this.tenantName = manifest.getTenantName();
         this.subscriber = subscriber;
         this.continuity = new LogContinuity(manifest);
         this.follower = groupLog.getFollower(manifest.getLog().getStreamIndex());

@@ -5,6 +5,8 @@ import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.SenderLease;
 import io.mergepool.protocol.TableWrite;
 import io.mergepool.shard.bulk.BulkCommit;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +27,12 @@ final class StatementPriorities {
 
     /** What the next evaluation of a statement may access. */
     private record Prediction(List<TableKeys> reads, List<TableKeys> writes) {
+        static Prediction selectKeys(StatementKeys keys) {
+            return new Prediction(
+                    List.copyOf(Lists.transform(keys.reads(), read -> read.keys)),
+                    List.copyOf(Lists.transform(keys.writes(), write -> write.keys)));
+        }
+
         Prediction selectTables() {
             return new Prediction(selectTables(reads.stream()), selectTables(writes.stream()));
         }
@@ -79,9 +87,11 @@ final class StatementPriorities {
     /** A statement whose keys would take more than this part of the memory gets a priority for their tables. */
     private static final int MAX_KEY_BYTES_DIVISOR = 16;
 
+    private static final Duration MAX_QUEUED_DURATION = Duration.ofSeconds(1);
+
     private final LeaderTerm term;
     private final long maxBytes;
-    private final Consumer<WaitCondition> changeListener;
+    private final List<Consumer<WaitCondition>> changeListeners = new ArrayList<>();
     private final Map<StatementId, Priority> prioritiesById = new LinkedHashMap<>();
     private final KeyQueues<Priority> readers = new KeyQueues<>();
     private final KeyQueues<Priority> writers = new KeyQueues<>();
@@ -93,10 +103,18 @@ final class StatementPriorities {
     private long sizeBytes;
     private long lastOrder;
 
-    StatementPriorities(LeaderTerm term, long maxBytes, Consumer<WaitCondition> changeListener) {
+    StatementPriorities(LeaderTerm term, long maxBytes) {
         this.term = term;
         this.maxBytes = maxBytes;
-        this.changeListener = changeListener;
+    }
+
+    void addChangeListener(Consumer<WaitCondition> listener) {
+        changeListeners.add(listener);
+    }
+
+    private void signalChange(Priority priority, boolean isForBlindWrite) {
+        WaitCondition change = new WaitCondition.PriorityChange(priority.order, isForBlindWrite);
+        changeListeners.forEach(listener -> listener.accept(change));
     }
 
     private static StatementId getStatementId(PendingCommit commit) {
@@ -117,15 +135,26 @@ final class StatementPriorities {
                         entry.getValue().order, keys == null && !commit.batches.isEmpty()));
     }
 
-    private Map.@Nullable Entry<Long, Priority> findDelayOfStatement(PendingCommit commit, StatementKeys keys) {
-        long order = getOrder(commit);
+    /** Like {@link #findDelay(PendingCommit)}, for the next evaluation of a statement. Returns nothing unless that has a priority. */
+    Optional<WaitCondition> findDelay(String tenantName, long statementId) {
+        return findPriority(tenantName, statementId)
+                .map(priority -> findLastConflict(priority.keys, priority.order))
+                .map(entry -> new WaitCondition.PriorityChange(entry.getKey(), /* isForBlindWrite= */ false));
+    }
+
+    private Map.@Nullable Entry<Long, Priority> findLastConflict(Prediction keys, long endOrder) {
         Map.Entry<Long, Priority> last = null;
-        for (KeyMatcher read : keys.reads()) {
-            last = writers.findLastEntry(read.keys, order, last);
+        for (TableKeys read : keys.reads) {
+            last = writers.findLastEntry(read, endOrder, last);
         }
-        for (KeyMatcher write : keys.writes()) {
-            last = writers.findLastEntry(write.keys, order, readers.findLastEntry(write.keys, order, last));
+        for (TableKeys write : keys.writes) {
+            last = writers.findLastEntry(write, endOrder, readers.findLastEntry(write, endOrder, last));
         }
+        return last;
+    }
+
+    private Map.@Nullable Entry<Long, Priority> findDelayOfStatement(PendingCommit commit, StatementKeys keys) {
+        Map.Entry<Long, Priority> last = findLastConflict(Prediction.selectKeys(keys), getOrder(commit));
         if (last != null) {
             // A transaction gets no priority, but does not wait for later statements either.
             assignOrder(commit);
@@ -173,19 +202,18 @@ final class StatementPriorities {
                 return;
             }
             removePriority(commit);
+            priority.expiryNanos = term.loop.getNanoTime();
             insertPriority(priority);
             if (previous != null && previous.delaysDrops) {
                 delayDrops(commit);
             }
         }
-        renewPriority(commit);
+        keepQueuedPriority(commit);
     }
 
     /** Returns the same keys if all reads are by key, and otherwise the whole tables. */
     private Prediction predictNextEvaluation(StatementKeys keys) {
-        Prediction sameKeys = new Prediction(
-                List.copyOf(Lists.transform(keys.reads(), read -> read.keys)),
-                List.copyOf(Lists.transform(keys.writes(), write -> write.keys)));
+        Prediction sameKeys = Prediction.selectKeys(keys);
         return sameKeys.reads.stream().allMatch(read -> read.keyHashes() != null)
                         && sameKeys.computeSizeBytes() <= maxBytes / MAX_KEY_BYTES_DIVISOR
                 ? sameKeys
@@ -213,6 +241,20 @@ final class StatementPriorities {
         }
     }
 
+    /** Keeps the priority of a waiting record until its sender can have repeated it. No evaluation follows, so that takes no longer. */
+    void keepQueuedPriority(PendingCommit commit) {
+        Priority priority = findPriority(commit);
+        if (priority != null) {
+            delayExpiry(priority, Math.min(priority.durationNanos, MAX_QUEUED_DURATION.toNanos()));
+        }
+    }
+
+    private void delayExpiry(Priority priority, long minRemainingNanos) {
+        long nowNanos = term.loop.getNanoTime();
+        priority.expiryNanos = nowNanos + Math.max(minRemainingNanos, priority.expiryNanos - nowNanos);
+    }
+
+    /** Keeps the statement's priority for its next evaluation. */
     void renewPriority(PendingCommit commit) {
         Priority priority = findPriority(commit);
         if (priority != null) {
@@ -223,11 +265,18 @@ final class StatementPriorities {
 
     /** Extends the priority, if any, of a statement whose begin record is logged. Blind writes no longer conflict with it. */
     void recordBulkProgress(String tenantName, long statementId) {
-        Priority priority = prioritiesById.get(new StatementId(tenantName, statementId));
-        if (priority != null) {
+        findPriority(tenantName, statementId).ifPresent(priority -> {
             endBlindWriteDelay(priority);
             priority.expiryNanos = term.loop.getNanoTime() + BulkCommit.PRIORITY_WITHOUT_PROGRESS.toNanos();
-        }
+        });
+    }
+
+    /** Keeps the statement's priority for one request for {@code recordBytes} and their transfer, unless it delays blind writes. */
+    void extendPriority(String tenantName, long statementId, long recordBytes) {
+        Duration timeout = InboundRecords.QUEUE_TIMEOUT.plus(InboundRecords.computeArrivalTimeout(recordBytes));
+        findPriority(tenantName, statementId)
+                .filter(priority -> priority.firstDelayedDemandId.isEmpty())
+                .ifPresent(priority -> delayExpiry(priority, timeout.toNanos()));
     }
 
     /**
@@ -244,11 +293,15 @@ final class StatementPriorities {
         }
     }
 
+    void endBlindWriteDelay(String tenantName, long statementId) {
+        findPriority(tenantName, statementId).ifPresent(this::endBlindWriteDelay);
+    }
+
     private void endBlindWriteDelay(Priority priority) {
         if (priority.firstDelayedDemandId.isPresent()) {
             blindWriteDelays.removeEntry(priority.firstDelayedDemandId.getAsLong(), priority.keys.writes);
             priority.firstDelayedDemandId = OptionalLong.empty();
-            changeListener.accept(new WaitCondition.PriorityChange(priority.order, /* isForBlindWrite= */ true));
+            signalChange(priority, /* isForBlindWrite= */ true);
         }
     }
 
@@ -262,7 +315,11 @@ final class StatementPriorities {
     }
 
     boolean hasPriority(String tenantName, long statementId) {
-        return prioritiesById.containsKey(new StatementId(tenantName, statementId));
+        return findPriority(tenantName, statementId).isPresent();
+    }
+
+    private Optional<Priority> findPriority(String tenantName, long statementId) {
+        return Optional.ofNullable(prioritiesById.get(new StatementId(tenantName, statementId)));
     }
 
     private @Nullable Priority findPriority(PendingCommit commit) {
@@ -286,7 +343,7 @@ final class StatementPriorities {
         }
         addBytes(priority, -priority.sizeBytes);
         endBlindWriteDelay(priority);
-        changeListener.accept(new WaitCondition.PriorityChange(priority.order, /* isForBlindWrite= */ false));
+        signalChange(priority, /* isForBlindWrite= */ false);
     }
 
     void removeExpiredPriorities() {

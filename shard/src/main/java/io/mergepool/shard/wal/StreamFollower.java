@@ -49,6 +49,7 @@ final class StreamFollower {
     /** Those that were behind the position of a read. The fetch in flight may yet bring them there. */
     private final Set<ShardLog> laggingShards = new LinkedHashSet<>();
 
+    private final FetchOrder fetchOrder = new FetchOrder();
     private final Map<ShardId, ShardLog> shardsById = new HashMap<>();
     private final ForwardedSectionCache forwardedSections;
     private final DemandResponder demands = new DemandResponder(shardsById::get);
@@ -192,7 +193,7 @@ final class StreamFollower {
         laggingShards.clear();
         // Waiting shards go first, but only once, so that constant reads do not starve the others.
         boolean isFull = isFullFetchDue && (waitingShards.isEmpty() || hasDeferredFullFetch);
-        Collection<ShardLog> selectedShards = isFull ? shards : waitingShards;
+        Collection<ShardLog> selectedShards = fetchOrder.sortShards(isFull ? shards : waitingShards);
         if (selectedShards.isEmpty() && !isDemandFetchDue && !demands.hasAnswers()) {
             return;
         }
@@ -264,6 +265,7 @@ final class StreamFollower {
         leaderStoredBytes = response.getStoredBytes();
         storeRefusal = response.getStoreRefusal();
 
+        fetchOrder.recordResponse(Lists.transform(shardFetches, ShardFetch::shard), response, sections);
         for (int index = 0; index < shardFetches.size(); index++) {
             ShardFetch fetch = shardFetches.get(index);
             ShardLog shard = fetch.shard();

@@ -75,6 +75,19 @@ class BacklogTest {
         assertThat(findChunkRefusal(large, 1700)).isEmpty();
     }
 
+    @ExpectedFailure("A refused write keeps no claim to the space that merges free")
+    void admitsLargeWriteBesideSmallOnesThatRefillTheShare() {
+        boolean isAdmitted = false;
+        for (int mergeIndex = 0; mergeIndex < 100 && !isAdmitted; mergeIndex++) {
+            countAdmittedWrites(large, ONE_ROW);
+            backlog.addSize(large, new BacklogSize(-50, 0, 0), true);
+            backlog.recordMergeInstall(large);
+            isAdmitted = findRefusal(large, new BacklogSize(100, 0, 0)).isEmpty();
+        }
+
+        assertThat(isAdmitted).isTrue();
+    }
+
     @Test
     void givesFreedSpaceToSmallerTenantFirst() {
         countAdmittedWrites(large, ONE_ROW);

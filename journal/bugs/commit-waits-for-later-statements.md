@@ -1,0 +1,11 @@
+# A COMMIT waited for as long as other clients updated its row
+
+**Found by** an independent model tester.
+
+**Symptom.** Beside loops of `UPDATE` on three nodes, a transaction's `COMMIT` got no response for 45 s, and then 40001.
+
+**Cause.** A transaction has no priority, so it had no index in the queue and waited for later statements too. The leader looked for its conflict only after that wait.
+
+**Fix.** Each waiting record gets an index. One without a priority is refused as soon as it has a conflict.
+
+**Test.** `LeaderFairnessTest.transactionWaitsForNoLaterStatement` and `transactionBeyondTheWindowEndsAtItsFirstConflict`.

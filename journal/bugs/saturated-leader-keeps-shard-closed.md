@@ -1,0 +1,11 @@
+# A saturated log leader kept a shard closed, and served tenants in order of arrival
+
+**Found by** an independent model tester, and the order by reading.
+
+**Symptom.** Two tenants offered more than the link to the store carried. After a node's loss, a third tenant's queries got no answer until that load stopped.
+
+**Cause.** The leader refused owners' entries while 64 MiB were uncommitted, and waiting records refilled the log after each slot. Those records went in order of arrival, so a small write waited for all of them. A fetch response was filled in a fixed order too, so busy shards could leave nothing for a quiet tenant.
+
+**Fix.** Owners' entries never wait for capacity, since [the bound on the leader's memory](../leader-memory.md). Tenants get equal bytes of a full log and of full fetch responses; see [the design](../leader-fairness.md).
+
+**Test.** `LeaderMemoryTest.ownerEntryDoesNotWaitBehindUnstoredRows`, and in `LeaderFairnessTest`, `smallRecordPassesOtherTenantsRecordsThatWaitForTheStore` and `fetchDeliversSmallSectionBeforeAllSectionsOfOtherTenant`.
