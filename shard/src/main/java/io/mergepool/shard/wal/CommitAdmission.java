@@ -15,7 +15,6 @@ import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.LogFetch;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
-import io.mergepool.protocol.ReadSet;
 import io.mergepool.protocol.RequestIdentity;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
@@ -30,18 +29,15 @@ import java.util.concurrent.CompletableFuture;
  * Logs each commit record whole in one slot, or refuses it. A record waits while one of its shards is closed, unknown or without
  * credit, and delays no other record meanwhile. See journal/atomic-admission.md. Leader loop only.
  */
-final class CommitAdmission {
+final class CommitAdmission implements StatementAdmission.Calls {
     // In leader timeouts. The sender of a record that has waited this long checks the catalog, and sends it again.
     private static final double MAX_WAIT = 20;
     private static final double MAX_WAIT_WITHOUT_OWNER = 2;
     private static final double OWNER_TIMEOUT = 1;
-    private static final double MAX_WAIT_FOR_PREDECESSOR = 1;
 
     private static final int DEMAND_NUMBER_BITS = 40;
-    private static final long MIN_CONFLICT_BYTES = 16L << 10;
-    private static final long MAX_CONFLICT_BYTES = 32L << 20;
 
-    final StatementReservations reservations;
+    final StatementAdmission statements;
 
     private final LeaderTerm term;
     private final Map<ShardId, StreamShard> shards;
@@ -52,10 +48,6 @@ final class CommitAdmission {
     private final WaitingCommits waitingCommits;
     private final OwnerDemands demands;
     private final OpenBulkCommits bulkCommits;
-    private final ConflictDetector conflicts;
-    private final StatementPriorities priorities;
-    private final TombstoneHolds tombstoneHolds;
-    private final RecordChains chains;
     private final CommitRetries retries;
     private long lastDemandId;
 
@@ -79,20 +71,13 @@ final class CommitAdmission {
                 records.getMaxSmallRecordBytes());
         this.demands = demands;
         this.bulkCommits = new OpenBulkCommits(term, shards);
-        long conflictBytes = Math.clamp(
-                term.host.configuration.backlogBound().maxBytes() / 16, MIN_CONFLICT_BYTES, MAX_CONFLICT_BYTES);
-        this.conflicts = new ConflictDetector(pipeline.getOpenSlot(), term.loop.getNanoTime(), conflictBytes);
         this.retries = new CommitRetries(term, pipeline, this::tryCommit);
-        this.chains = new RecordChains(retries::signalCondition);
-        this.priorities = new StatementPriorities(term, conflictBytes);
-        priorities.addChangeListener(retries::signalCondition);
-        this.reservations = new StatementReservations(term, priorities);
-        this.tombstoneHolds = new TombstoneHolds(shards, pipeline, priorities, bulkCommits);
+        this.statements = new StatementAdmission(term, shards, pipeline, bulkCommits, retries, this);
         this.lastDemandId = term.number << DEMAND_NUMBER_BITS;
     }
 
     void handleCommit(LogRequest request, CompletableFuture<LogResponse> result) {
-        PendingCommit commit = new PendingCommit(request, index, result, ++lastDemandId, term.loop.getNanoTime());
+        PendingCommit commit = new PendingCommit(request, index, result, createDemandId(), term.loop.getNanoTime());
         bulkCommits.removeAbandonedBegins(commit);
         tryCommit(commit);
     }
@@ -100,7 +85,7 @@ final class CommitAdmission {
     /** Returns a part of a ProposedCommit. Nobody reads its result. */
     PendingCommit createProposedCommit(LogRequest request) {
         PendingCommit commit =
-                new PendingCommit(request, index, new CompletableFuture<>(), ++lastDemandId, term.loop.getNanoTime());
+                new PendingCommit(request, index, new CompletableFuture<>(), createDemandId(), term.loop.getNanoTime());
         commit.isProposed = true;
         return commit;
     }
@@ -145,7 +130,7 @@ final class CommitAdmission {
             refuseCommit(commit, createRepeatError("its deadline has passed"));
             return false;
         }
-        return checkBulkStep(commit) && checkConflicts(commit);
+        return checkBulkStep(commit) && statements.checkConflicts(commit);
     }
 
     /** Lists the blocked batches of {@code commit}. Returns false if it is refused instead. */
@@ -268,27 +253,12 @@ final class CommitAdmission {
                 term.confirmDamage(() -> refuseCommit(commit, error));
             } else if (SafetyRule.CATALOG_REFUSAL_WAITS_FOR_EDITS.isRemoved()) {
                 refuseCommit(commit, error);
-            } else if (error.getReason() == ErrorReason.STALE_CATALOG
-                    && commit.statementKeys != null
-                    && conflicts.hasTableChange(commit, commit.statementKeys)) {
-                refuseOutdatedPlan(commit, commit.statementKeys, error);
-            } else {
+            } else if (error.getReason() != ErrorReason.STALE_CATALOG
+                    || !statements.tryRefuseOutdatedPlan(commit, error)) {
                 pipeline.runAfterCommit(() -> refuseCommit(commit, error));
             }
             return false;
         }
-    }
-
-    /** Like {@link #refuseConflict}, for a statement that needs a new plan because of a partition drop. */
-    private void refuseOutdatedPlan(PendingCommit commit, StatementKeys keys, MergepoolException error) {
-        commit.keepsPriority = true;
-        priorities.addPriority(commit, keys);
-        priorities.delayDrops(commit);
-        priorities.suspendExpiry(commit);
-        pipeline.runAfterCommit(() -> {
-            priorities.renewPriority(commit);
-            refuseCommit(commit, error);
-        });
     }
 
     private void waitForIndex(PendingCommit commit, CompletableFuture<Void> read) {
@@ -314,7 +284,7 @@ final class CommitAdmission {
         if (report.isPresent()) {
             bulkCommits
                     .findStatementId(commit, report.get().getProgressingBeginSlot())
-                    .ifPresent(id -> priorities.recordBulkProgress(commit.record.getTenantName(), id));
+                    .ifPresent(id -> statements.priorities.recordBulkProgress(commit.record.getTenantName(), id));
             answerCommit(commit, LogResponse.newBuilder().setOutcome(CommitOutcome.getDefaultInstance()));
             return false;
         }
@@ -330,109 +300,13 @@ final class CommitAdmission {
         return refusal.isEmpty();
     }
 
-    /** Returns false if {@code commit} waits for another statement, or is refused. */
-    private boolean checkConflicts(PendingCommit commit) {
-        StatementKeys keys = commit.statementKeys;
-        if (commit.isWaitingForPriority()) {
-            return false;
-        }
-        // A chain has the priority of its first record.
-        Optional<WaitCondition> delay =
-                commit.readSet.getChainIndex() == 0 ? priorities.findDelay(commit) : Optional.empty();
-        // A transaction is not evaluated again, so after a conflict it has nothing to wait for.
-        commit.isDelayedByStatement =
-                delay.isPresent() && !(commit.readSet.getPriorityMillis() == 0 && hasConflict(commit));
-        if (commit.isDelayedByStatement) {
-            waitForPriority(commit, delay.orElseThrow());
-            return false;
-        }
-        if (keys == null) {
-            return true;
-        }
-        if (commit.readSet.getPosition() > pipeline.getOpenSlot()) {
-            refuseCommit(commit, createRepeatError("its snapshot is of a later term"));
-            return false;
-        }
-        if (hasConflict(commit)) {
-            refuseConflict(commit, keys);
-            return false;
-        }
-        return checkPredecessor(commit, keys);
+    @Override
+    public long createDemandId() {
+        return ++lastDemandId;
     }
 
-    private boolean hasConflict(PendingCommit commit) {
-        return commit.statementKeys != null
-                && conflicts.hasConflict(
-                        commit, commit.statementKeys, pipeline.getOpenSlot(), tombstoneHolds.coversSnapshot(commit));
-    }
-
-    /** A record in a budget is returned, and its sender then waits in {@link StatementReservations}. */
-    private void waitForPriority(PendingCommit commit, WaitCondition change) {
-        commit.blockedBatches.clear();
-        if (commit.statementKeys != null) {
-            priorities.addPriority(commit, commit.statementKeys);
-        }
-        if (commit.isQueued()
-                && term.memory.records.isInBudget(commit.result)
-                && SafetyRule.QUEUED_STATEMENT_HOLDS_NO_BUDGET.isEnforced()) {
-            priorities.extendPriority(
-                    commit.record.getTenantName(), commit.readSet.getStatementId(), commit.request.getRecordBytes());
-            refuseCommit(commit, createRepeatError("a conflicting statement is still running"));
-        } else {
-            tryWait(commit, List.of(change), false);
-        }
-    }
-
-    /** Returns false if {@code commit} waits for the record whose row it has read, or is refused because that is not logged. */
-    private boolean checkPredecessor(PendingCommit commit, StatementKeys keys) {
-        List<WaitCondition> conditions = chains.listWaitConditions(commit.readSet);
-        boolean isWaiting = !conditions.isEmpty();
-        if (isWaiting && term.hasElapsed(commit.arrivalNanos, MAX_WAIT_FOR_PREDECESSOR)) {
-            chains.endChain(commit.readSet);
-        }
-        if (chains.hasEnded(commit.readSet)) {
-            refuseConflict(commit, keys);
-            return false;
-        }
-        if (isWaiting) {
-            commit.isDelayedByStatement = true;
-            commit.blockedBatches.clear();
-            tryWait(commit, conditions, false);
-        }
-        return !isWaiting;
-    }
-
-    /** Answers once the conflicting record is committed, so that the next evaluation reads it. */
-    private void refuseConflict(PendingCommit commit, StatementKeys keys) {
-        term.host.metrics.mutationConflicts.increment();
-        stopWaiting(commit);
-        bulkCommits.recordConflict(commit);
-        priorities.addPriority(commit, keys);
-        priorities.delayBlindWrites(commit, ++lastDemandId);
-        if (conflicts.hasTableChange(commit, keys)) {
-            priorities.delayDrops(commit);
-        }
-        priorities.suspendExpiry(commit);
-        if (commit.readSet.getBlindWriteRule() == ReadSet.BlindWriteRule.SKIP_UPSERTED_KEYS) {
-            tombstoneHolds.addHolds(commit);
-        }
-        CommitRefusal refusal = CommitMessages.createRefusal(new MergepoolException(
-                ErrorCode.RETRY_LATER,
-                ErrorReason.CONFLICT,
-                "A concurrent write conflicts with the statement: position=" + commit.readSet.getPosition()));
-        pipeline.runAfterCommit(() -> {
-            priorities.renewPriority(commit);
-            answerCommit(commit, LogResponse.newBuilder().setRefusal(refusal));
-        });
-    }
-
-    /** Call it when the open slot gets a change of the table's rows that is not a record's batch. */
-    void recordTableChange(long tableId) {
-        conflicts.recordTableChange(tableId, pipeline.getOpenSlot());
-    }
-
-    /** Returns false if it has refused {@code commit} instead. */
-    private boolean tryWait(PendingCommit commit, List<WaitCondition> conditions, boolean needsCapacity) {
+    @Override
+    public boolean tryWait(PendingCommit commit, List<WaitCondition> conditions, boolean needsCapacity) {
         boolean isWaiting = !commit.isProposed && waitingCommits.tryAddCommit(commit);
         if (isWaiting) {
             retries.setConditions(commit, conditions, needsCapacity);
@@ -442,7 +316,8 @@ final class CommitAdmission {
         return isWaiting;
     }
 
-    private void stopWaiting(PendingCommit commit) {
+    @Override
+    public void stopWaiting(PendingCommit commit) {
         waitingCommits.removeCommit(commit);
         retries.removeCommit(commit);
     }
@@ -464,21 +339,19 @@ final class CommitAdmission {
         if (bulkStep.isPresent()) {
             bulkCommits.recordStep(commit, bulkStep.get(), pipeline.getOpenSlot());
             if (bulkStep.get().hasBegin()) {
-                priorities.recordBulkProgress(
+                statements.priorities.recordBulkProgress(
                         commit.record.getTenantName(), bulkStep.get().getStatementId());
             }
         }
         if (bulkStep.isEmpty() || bulkStep.get().hasCommittedBeginSlot()) {
-            conflicts.recordCommit(commit, pipeline.getOpenSlot());
-            priorities.removePriority(commit);
-            chains.extendChain(commit.readSet);
+            statements.recordCommit(commit);
         }
         if (commit.record.hasRequest()) {
             pipeline.addRecord(commit.repeatCheck.createLoggedRecord(), commit.mayUseReserve());
         }
         commit.catalogChange.ifPresent(change ->
                 catalog.logChange(commit.request.getCommit().getCatalogEdit(), change, commit.mayUseReserve()));
-        commit.findPartitionDropTableId().ifPresent(this::recordTableChange);
+        commit.findPartitionDropTableId().ifPresent(statements::recordTableChange);
         addEntries(commit, commit.batches, claim);
         if (needsOwnSlot) {
             pipeline.finishSlot();
@@ -504,7 +377,8 @@ final class CommitAdmission {
         }
     }
 
-    private void refuseCommit(PendingCommit commit, MergepoolException error) {
+    @Override
+    public void refuseCommit(PendingCommit commit, MergepoolException error) {
         // The coordinator limits a preparation by the deadline of its request, and the sender would by the log's
         // timeout.
         boolean isUnprepared = error.getCode() == ErrorCode.NOT_OWNER && bulkCommits.isPreparing(commit);
@@ -521,19 +395,20 @@ final class CommitAdmission {
 
     private void answerCommit(PendingCommit commit, LogResponse.Builder response) {
         demands.removeDemands(commit);
-        chains.endChain(commit.readSet);
+        statements.endChain(commit);
         if (commit.request.getCommit().hasCatalogEdit()) {
             response.setCatalogVersion(catalog.getCommittedVersion());
         }
         if (response.hasRefusal()
                 ? !commit.keepsPriority && !CommitMessages.isRepeatedAfter(response.getRefusal())
                 : !response.getOutcome().hasBeginSlot()) {
-            priorities.removePriority(commit);
+            statements.priorities.removePriority(commit);
         }
         commit.result.complete(response.build());
     }
 
-    private MergepoolException createRepeatError(String cause) {
+    @Override
+    public MergepoolException createRepeatError(String cause) {
         return new MergepoolException(
                 ErrorCode.NOT_OWNER, "Log stream %d cannot log the record: %s".formatted(term.streamIndex, cause));
     }
@@ -578,7 +453,7 @@ final class CommitAdmission {
     void withdrawCommits(RequestIdentity request) {
         for (PendingCommit commit : waitingCommits.listCommits(request)) {
             refuseCommit(commit, createRepeatError("its statement is cancelled"));
-            priorities.removePriority(commit);
+            statements.priorities.removePriority(commit);
         }
     }
 
@@ -597,16 +472,15 @@ final class CommitAdmission {
     }
 
     long getMemoryBytes() {
-        return conflicts.getSizeBytes() + priorities.getSizeBytes() + chains.getSizeBytes();
+        return statements.getMemoryBytes();
     }
 
     void handleTick() {
         credits.handleTick();
         catalog.handleTick();
-        conflicts.expireSnapshots(pipeline.getOpenSlot(), term.loop.getNanoTime());
         for (PendingCommit commit : waitingCommits.listCommits()) {
             if (commit.isDelayedByStatement && commit.statementKeys != null) {
-                priorities.keepQueuedPriority(commit);
+                statements.priorities.keepQueuedPriority(commit);
             }
             Optional<ShardId> shard = term.hasElapsed(commit.arrivalNanos, MAX_WAIT_WITHOUT_OWNER)
                     ? findShardWithoutOwner(commit)
@@ -631,10 +505,7 @@ final class CommitAdmission {
                 retries.requestRetry(commit);
             }
         }
-        priorities.removeExpiredPriorities();
-        if (term.findRefusal().isEmpty()) {
-            tombstoneHolds.releaseUnusedHolds();
-        }
+        statements.handleTick();
         retries.runRetries();
     }
 }

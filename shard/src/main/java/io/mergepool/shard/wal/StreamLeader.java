@@ -245,7 +245,7 @@ final class StreamLeader {
         } else if (request.hasSlotProposal()) {
             serving.proposals().handleProposal(request.getSlotProposal(), call.result());
         } else if (request.hasReservationRequest()) {
-            serving.commits().reservations.reserveBytes(request.getReservationRequest(), call.result());
+            serving.commits().statements.reservations.reserveBytes(request.getReservationRequest(), call.result());
         } else if (request.hasCommitWithdrawal()) {
             serving.commits().withdrawCommits(request.getCommitWithdrawal());
             call.result().complete(LogResponse.getDefaultInstance());
