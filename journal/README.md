@@ -12,6 +12,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [One log stream for each tenant](home-streams.md)
 - [Atomic admission of blind writes](atomic-admission.md)
 - [Reading all shards at one commit position](read-positions.md)
+- [A leader's lease that outlasts a store stall](lease-witnesses.md)
 - [Dropping repeats at the stream's leader](deduplication-index.md)
 - [Statements as one query and one commit record](statements-as-records.md)
 - [Conflicts of statements at the leader](statement-conflicts.md)
@@ -32,6 +33,8 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [Catalog and placement](catalog-and-placement.md)
 - [Fencing a node that resumes](node-fencing.md)
 - [Shortening a storage node's failure and return](node-failover.md)
+- [Replacing a leader or owner whose uploads stall](upload-health.md)
+- [Changes of leader without a fault](false-leader-changes.md)
 - [Retries of store requests](store-retries.md)
 - [A takeover reserve that follows the load](takeover-reserve.md)
 - [A short lease for busy nodes, and a takeover without the replay's wait](short-lease.md)

@@ -13,6 +13,7 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.common.RejectedSecretCounter;
 import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.common.ThreadScheduling;
+import io.mergepool.format.parquet.NativeCompression;
 import io.mergepool.frontend.FlightSqlService;
 import io.mergepool.frontend.flight.RowCountTickets;
 import io.mergepool.frontend.migration.LegacyStatements;
@@ -334,7 +335,8 @@ final class StorageNode implements Incarnation {
 
     @Override
     public void start(boolean isDrained) throws IOException {
-        CompletableFuture<Void> warmUp = CompletableFuture.runAsync(sql::warmUp, backgroundThreads);
+        CompletableFuture<Void> warmUp =
+                CompletableFuture.runAsync(sql::warmUp, backgroundThreads).thenRun(NativeCompression::loadLibrary);
         server.start();
         if (postgresAddress.isPresent()) {
             postgres.startListening(postgresAddress.get());

@@ -47,6 +47,10 @@ public final class BucketLayout {
         return addHash("groups/" + groupName + "/catalog-version");
     }
 
+    public static String getUploadProbeKey(String groupName) {
+        return addHash("groups/" + groupName + "/upload-probe");
+    }
+
     public static String getStatementPrefix(String groupName) {
         return addHash("groups/" + groupName + "/statements/");
     }

@@ -437,13 +437,14 @@ final class BucketChecker implements SimulatedBucket.Listener {
                         .toList();
     }
 
-    /** Returns the objects other than live files, manifests, their version records, leases and fences. */
+    /** Returns the objects other than live files, manifests, their version records, leases, fences and the last upload probe. */
     List<String> listGarbage() {
         return bucket.getContents().list("").join().stream()
                 .filter(object -> !(object.key().contains("/wal/") && object.sizeBytes() == StoredMessages.FENCE_BYTES))
                 .map(ObjectSummary::key)
                 .filter(key -> !historiesByKey.containsKey(key.replaceFirst("/version$", "/manifest")))
                 .filter(key -> !isStreamState(key))
+                .filter(key -> !key.equals(BucketLayout.getUploadProbeKey(SimulatedCluster.GROUP_NAME)))
                 .filter(key -> !liveNames.contains(key) && !key.startsWith(leasePrefix))
                 .toList();
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.mergepool.protocol.ShardId;
 import io.mergepool.simulation.BucketFileCache.DerivedDataFault;
+import io.mergepool.store.StoredMessages;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -45,6 +46,7 @@ final class FaultInjector {
         DAMAGE_LAST_SLOT,
         ROLL_BACK_MANIFEST,
         SLOW_STORE,
+        SLOW_UPLOADS,
         ISOLATE_SLOW_LEADER,
         SUSPEND_LEADER,
         COPY_BUCKET,
@@ -192,6 +194,11 @@ final class FaultInjector {
                         .forEach(owner -> owner.process.kill());
             }
             case SLOW_STORE -> slowDownStore(node.process.getName(), simulator.drawMillis(0, MAX_FAULT_MILLIS));
+            case SLOW_UPLOADS ->
+                slowDownUploads(cluster.logDamage
+                        .findLeaderName()
+                        .filter(_ -> simulator.drawBoolean(0.7))
+                        .orElse(node.process.getName()));
             case ISOLATE_SLOW_LEADER ->
                 cluster.logDamage.findLeaderName().ifPresent(name -> {
                     // It learns late that it has been replaced, and meanwhile gets the reads of its own shards.
@@ -241,6 +248,16 @@ final class FaultInjector {
     private void slowDownStore(String name, Duration duration) {
         cluster.bucket.setResponseDelay(name, simulator.drawMillis(300, 3500));
         simulator.loop.schedule(duration, () -> cluster.bucket.setResponseDelay(name, Duration.ZERO));
+    }
+
+    /** Leases and records stay fast, so the node looks healthy. */
+    private void slowDownUploads(String name) {
+        cluster.bucket.setUploadDelay(
+                name,
+                simulator.random.nextInt(StoredMessages.FENCE_BYTES, 300),
+                simulator.drawMillis(2000, SimulatedBucket.MAX_LANDING_DELAY.toMillis()));
+        simulator.loop.schedule(
+                simulator.drawMillis(0, MAX_FAULT_MILLIS), () -> cluster.bucket.setUploadDelay(name, 0, Duration.ZERO));
     }
 
     /** A delay below 3 s does not make a leader consider the store unreachable. */

@@ -78,6 +78,7 @@ final class SimulatedBucket {
     private final List<Runnable> heldRequests = new ArrayList<>();
     private Function<Request, Fault> faultScript = request -> Fault.NONE;
     private final Map<String, Function<String, Duration>> responseDelaysByName = new HashMap<>();
+    private final Map<String, Function<Request, Duration>> uploadDelaysByName = new HashMap<>();
     private double faultProbability;
 
     SimulatedBucket(Simulator simulator, SimulatedNetwork network) {
@@ -113,6 +114,11 @@ final class SimulatedBucket {
     /** Adds {@code delay} to the responses to the process {@code name} for the keys that match {@code keyFilter}. */
     void setResponseDelay(String name, Duration delay, Predicate<String> keyFilter) {
         responseDelaysByName.put(name, key -> keyFilter.test(key) ? delay : Duration.ZERO);
+    }
+
+    /** Makes each PUT of the process {@code name} that creates an object of more than {@code minBytes} land {@code delay} later. */
+    void setUploadDelay(String name, int minBytes, Duration delay) {
+        uploadDelaysByName.put(name, request -> request.newObjectBytes() > minBytes ? delay : Duration.ZERO);
     }
 
     int getHeldRequestCount() {
@@ -183,7 +189,8 @@ final class SimulatedBucket {
                 Supplier<CompletableFuture<T>> effect,
                 @Nullable T conflictResponse) {
             CompletableFuture<T> result = new CompletableFuture<>();
-            Fault fault = chooseFault(new Request(process.getName(), operation, key, newObjectBytes, smallUploadClass));
+            Request request = new Request(process.getName(), operation, key, newObjectBytes, smallUploadClass);
+            Fault fault = chooseFault(request);
             if (fault != Fault.NONE) {
                 simulator.recordEvent("store fault " + fault, key);
             }
@@ -217,7 +224,10 @@ final class SimulatedBucket {
                 case HOLD -> List.of(() -> heldRequests.add(applyAndRespond));
                 case FAIL_AND_HOLD -> List.of(() -> heldRequests.add(apply), fail);
             };
-            simulator.loop.schedule(simulator.drawMillis(1, 20), () -> steps.forEach(Runnable::run));
+            Duration uploadDelay = uploadDelaysByName
+                    .getOrDefault(process.getName(), _ -> Duration.ZERO)
+                    .apply(request);
+            simulator.loop.schedule(simulator.drawMillis(1, 20).plus(uploadDelay), () -> steps.forEach(Runnable::run));
             return result;
         }
 

@@ -31,6 +31,7 @@ import java.util.function.Supplier;
 /** One incarnation of a storage node: the production shard host and job queue on a simulated process. */
 final class SimulatedNode {
     final SimulatedProcess process;
+    final QueuedLoop leaderLoop;
     final MemoryManager memory;
     final SimpleMeterRegistry metrics = new SimpleMeterRegistry();
     final StorageShardHost host;
@@ -57,6 +58,7 @@ final class SimulatedNode {
         this.memory = cluster.memoryFactory.get();
         this.simulator = cluster.simulator;
         process = new SimulatedProcess(simulator, configuration.nodeName());
+        leaderLoop = new QueuedLoop(process);
         backgroundDelay = () -> simulator.drawMillis(0, simulator.drawBoolean(0.1) ? 1500 : 20);
         fileCache = new BucketFileCache(
                 cluster.bucket,
@@ -80,7 +82,7 @@ final class SimulatedNode {
                 configuration,
                 new ShardHostEnvironment(
                         process,
-                        process,
+                        leaderLoop,
                         this::callLeader,
                         simulator.random,
                         cluster.bucket.createClient(process),

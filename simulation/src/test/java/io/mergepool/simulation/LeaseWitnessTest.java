@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
-import io.mergepool.protocol.LeaseWitness;
+import io.mergepool.protocol.LogPeer;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StreamRecord;
 import io.mergepool.shard.BucketLayout;
@@ -70,9 +70,7 @@ class LeaseWitnessTest {
     }
 
     private List<String> listWitnessNames() {
-        return readRecord().getWitnessesList().stream()
-                .map(LeaseWitness::getAddress)
-                .toList();
+        return readRecord().getWitnessesList().stream().map(LogPeer::getAddress).toList();
     }
 
     private CompletableFuture<?> commitRow(ShardId shard) {
@@ -126,9 +124,28 @@ class LeaseWitnessTest {
     @Test
     void successorOfPausedLeaderWaitsForNoLease() {
         leader.process.pause(false);
-        script.waitUntil(() -> readRecord().getLeaderId().equals(successor.host.getNodeId()));
 
-        assertThat(measureDuration(commitRow(OTHER_SHARD))).isLessThan(Duration.ofMillis(400));
+        assertThat(measureDuration(commitRow(OTHER_SHARD))).isLessThan(Duration.ofMillis(900));
+    }
+
+    @DetectsRemoval(SafetyRule.CLAIM_WAITS_WHILE_LEADER_CALLS_WITNESSES)
+    void nodeThatAloneGetsNoResponseClaimsLate() {
+        network.blockLink("successor", "first");
+
+        simulator.advanceTime(Duration.ofMillis(1800));
+        assertThat(readRecord().getLeaderId()).isEqualTo(leader.host.getNodeId());
+
+        simulator.advanceTime(Duration.ofSeconds(1));
+        assertThat(readRecord().getLeaderId()).isEqualTo(successor.host.getNodeId());
+    }
+
+    @DetectsRemoval(SafetyRule.HEARTBEAT_PASSES_QUEUED_TASKS)
+    void leaderWithLongQueueKeepsItsTerm() {
+        leader.leaderLoop.queueDelay = Duration.ofMillis(900);
+
+        simulator.advanceTime(Duration.ofMillis(2500));
+
+        assertThat(readRecord().getLeaderId()).isEqualTo(leader.host.getNodeId());
     }
 
     @Test
@@ -218,6 +235,9 @@ class LeaseWitnessTest {
 
     @DetectsRemoval(SafetyRule.LEASE_NEEDS_WITNESSES_OF_EDIT_IN_FLIGHT)
     void grantOfRemovedWitnessConfirmsNoRead() {
+        network.blockLink("successor", "first");
+        // The successor then claims soon after the edit.
+        simulator.advanceTime(Duration.ofMillis(900));
         network.blockLink("first", "second");
         network.blockLink("successor", "second");
         script.waitUntil(() -> !listWitnessNames().contains("second"));

@@ -349,8 +349,13 @@ class LogObjectLossTest {
         SimulatedNode second = script.startNode("second");
         SimulatedNode third = script.startNode("third");
         String key = createNextSlotKey();
-        Function<Request, Fault> hideRecord =
-                request -> isRequest(request, "first", Operation.GET, RECORD_KEY) ? Fault.FAIL : Fault.NONE;
+        // The fence of a later slot would end the term too.
+        Predicate<String> isLaterSlot = slotKey -> slotKey.startsWith(SLOT_PREFIX) && slotKey.compareTo(key) > 0;
+        Function<Request, Fault> hideRecord = request -> isRequest(request, "first", Operation.GET, RECORD_KEY)
+                        || (request.processName().equals("first")
+                                && isLaterSlot.test(LogDamage.getSlotKey(request.key())))
+                ? Fault.FAIL
+                : Fault.NONE;
         bucket.setFaultScript(request -> {
             if (request.processName().equals("first") && request.key().equals(key)) {
                 return Fault.FAIL;

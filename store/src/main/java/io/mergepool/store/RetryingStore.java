@@ -58,6 +58,7 @@ public final class RetryingStore implements AutoCloseable {
     private final ReadLimiter readLimiter;
     private final StoreRetries retries;
     private final StoreRetries leaseRetries;
+    private final PendingWrites pendingWrites;
     private final HedgingPolicy readHedging = new HedgingPolicy();
     private final HedgingPolicy listHedging = new HedgingPolicy();
     private final HedgingPolicy writeHedging = new HedgingPolicy();
@@ -72,6 +73,7 @@ public final class RetryingStore implements AutoCloseable {
         this.store = store instanceof S3ObjectStore s3Store ? s3Store.withoutRetries() : store;
         this.loop = loop;
         this.health = store.getHealth();
+        this.pendingWrites = new PendingWrites(loop);
         this.retries = new StoreRetries(loop, loop, random, health, null);
         this.leaseRetries = new StoreRetries(loop.getUrgentView(), loop.getUrgentView(), random, health, null);
     }
@@ -84,6 +86,11 @@ public final class RetryingStore implements AutoCloseable {
     /** See {@link StoreHealth#findRefusal}. Thread-safe. */
     public Optional<String> findRefusal() {
         return health.findRefusal();
+    }
+
+    /** Returns the writes other than those of leases. */
+    public PendingWrites getPendingWrites() {
+        return pendingWrites;
     }
 
     public CompletableFuture<Optional<StoredObject>> get(String key) {
@@ -180,16 +187,20 @@ public final class RetryingStore implements AutoCloseable {
     }
 
     public CompletableFuture<Void> put(String key, ByteBuffer body, TransferClass smallUploadClass) {
-        return retries.createRequest(() -> store.put(key, body.duplicate(), smallUploadClass))
-                .sendRequest();
+        return pendingWrites.trackWrite(
+                body.remaining(),
+                retries.createRequest(() -> store.put(key, body.duplicate(), smallUploadClass))
+                        .sendRequest());
     }
 
     /** Like {@link #put(String, ByteBuffer)}, but completes without the object once {@code isNeeded} is false before an attempt. */
     public CompletableFuture<Void> putWhileNeeded(String key, ByteBuffer body, BooleanSupplier isNeeded) {
-        return retries.<Void>createRequest(() -> isNeeded.getAsBoolean()
-                        ? store.put(key, body.duplicate(), TransferClass.MAINTENANCE)
-                        : CompletableFuture.completedFuture(null))
-                .sendRequest();
+        return pendingWrites.trackWrite(
+                body.remaining(),
+                retries.<Void>createRequest(() -> isNeeded.getAsBoolean()
+                                ? store.put(key, body.duplicate(), TransferClass.MAINTENANCE)
+                                : CompletableFuture.completedFuture(null))
+                        .sendRequest());
     }
 
     /**
@@ -224,9 +235,11 @@ public final class RetryingStore implements AutoCloseable {
 
     public CompletableFuture<WriteResult> writeConditionally(
             String key, byte[] body, @Nullable String expectedEtag, TransferClass smallUploadClass) {
-        return retries.createRequest(() -> writeOnce(key, body, expectedEtag, smallUploadClass))
-                .setHedging(writeHedging, body.length)
-                .sendRequest();
+        return pendingWrites.trackWrite(
+                body.length,
+                retries.createRequest(() -> writeOnce(key, body, expectedEtag, smallUploadClass))
+                        .setHedging(writeHedging, body.length)
+                        .sendRequest());
     }
 
     /**
@@ -241,11 +254,13 @@ public final class RetryingStore implements AutoCloseable {
     /** Like {@link #createUnlessRefused}, with the {@code expectedEtag} of {@link #writeConditionally}. */
     public CompletableFuture<Optional<WriteResult>> writeUnlessRefused(
             String key, byte[] body, @Nullable String expectedEtag, TransferClass smallUploadClass) {
-        return retries.createRequest(() -> writeOnce(key, body, expectedEtag, smallUploadClass)
-                        .thenApply(Optional::of)
-                        .exceptionallyCompose(RetryingStore::ignoreRefusal))
-                .setHedging(writeHedging, body.length)
-                .sendRequest();
+        return pendingWrites.trackWrite(
+                body.length,
+                retries.createRequest(() -> writeOnce(key, body, expectedEtag, smallUploadClass)
+                                .thenApply(Optional::of)
+                                .exceptionallyCompose(RetryingStore::ignoreRefusal))
+                        .setHedging(writeHedging, body.length)
+                        .sendRequest());
     }
 
     private static CompletableFuture<Optional<WriteResult>> ignoreRefusal(Throwable error) {

@@ -235,6 +235,17 @@ public final class Membership implements AutoCloseable {
             }
             return true;
         }
+        if (shouldYieldShards(catalog.getSnapshot())) {
+            if (listNodeIds(catalog.getSnapshot()).contains(self.getNodeId())) {
+                LOGGER.warn("Leaving the member list while the uploads are slow: node={}", self.getNodeName());
+                peers.publishUpdate((current, builder) -> {
+                    if (shouldYieldShards(current)) {
+                        removeMembers(builder, this::isSelf);
+                    }
+                });
+            }
+            return false;
+        }
         // A newer process with this name keeps its entry. The name is free again once that process has ended.
         if (catalog.getSnapshot().findMember(self.getNodeName()).isEmpty()) {
             synchronized (entryLock) {
@@ -246,6 +257,20 @@ public final class Membership implements AutoCloseable {
             }
         }
         return false;
+    }
+
+    /** At least half of the nodes stay members, so that an overload cannot move all shards to a few. */
+    private boolean shouldYieldShards(CatalogSnapshot snapshot) {
+        return host.getStatus().getHasSlowUploads()
+                && 2
+                                * snapshot.getBrokenLinks().listConnectedMembers().stream()
+                                        .filter(member -> !isSelf(member))
+                                        .count()
+                        >= Math.max(
+                                1,
+                                host.getLiveNodes().stream()
+                                        .filter(node -> !node.isDraining())
+                                        .count());
     }
 
     private void removeDeadMembers() {

@@ -75,17 +75,22 @@ public final class RemoteShardOwner implements ShardOwner {
     }
 
     public CompletableFuture<LogResponse> callLeader(LogRequest request) {
-        ManagedChannel selectedChannel =
-                request.hasCommit() || request.getFetch().getIsForRead()
-                        ? selectChannel(networkThreads.findCurrentThread(), request.hasCommit())
-                        : channel;
-        return getStream(new StreamId(selectedChannel, Optional.of(request.getOperationCase())))
+        return getStream(new StreamId(selectLogChannel(request), Optional.of(request.getOperationCase())))
                 .sendOperations(
                         ShardOperations.newBuilder().setLogRequest(request).build())
                 .thenApply(results -> {
                     results.getResultsList().forEach(ShardErrors::checkResult);
                     return results.getLogResponse();
                 });
+    }
+
+    private ManagedChannel selectLogChannel(LogRequest request) {
+        if (request.hasWitnessedTerm() || request.hasWitnessQuery()) {
+            return selectChannel(Optional.of(networkThreads.getWitnessThread()), false);
+        }
+        return request.hasCommit() || request.getFetch().getIsForRead()
+                ? selectChannel(networkThreads.findCurrentThread(), request.hasCommit())
+                : channel;
     }
 
     /** Returns the connection that {@code thread} runs, or else the shared one. */

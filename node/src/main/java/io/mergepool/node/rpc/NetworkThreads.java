@@ -46,6 +46,11 @@ public final class NetworkThreads {
             new DefaultThreadFactory("network", true),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
 
+    private final EventLoopGroup witnessGroup = new MultiThreadIoEventLoopGroup(
+            1,
+            new DefaultThreadFactory("witness-network", true),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+
     public ServerBootstrap createServerBootstrap() {
         return new ServerBootstrap().group(group).channel(SERVER_CHANNEL_TYPE);
     }
@@ -83,6 +88,11 @@ public final class NetworkThreads {
         return group.next();
     }
 
+    /** Returns the thread of the calls to a log leader's witnesses. It runs no request, so none can delay them. */
+    public EventLoop getWitnessThread() {
+        return witnessGroup.next();
+    }
+
     /** Returns the calling thread if it is one of these. */
     public Optional<EventLoop> findCurrentThread() {
         return ThreadExecutorMap.currentExecutor() instanceof EventLoop thread && group.equals(thread.parent())
@@ -103,6 +113,7 @@ public final class NetworkThreads {
      * waiting.
      */
     public void closeSockets(Duration timeout) {
+        var _ = witnessGroup.shutdownGracefully(0, 0, TimeUnit.SECONDS);
         group.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly(timeout.toMillis());
     }
 }

@@ -50,6 +50,8 @@ public final class OwnedShard {
 
     /** How long a release waits for its flush while the store refuses writes. The rows then stay in the log. */
     private static final Duration REFUSED_FLUSH_TIMEOUT = Duration.ofSeconds(1);
+    /** The same for any other cause of delay. */
+    private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(3);
     /** How long a shard answers queries after its handover has begun. If no successor has come by then, placement opens it again. */
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
 
@@ -334,9 +336,7 @@ public final class OwnedShard {
             // Placement opens the shard again.
             var _ = releaseShard();
         }
-        if (isReleasing
-                && context.hasElapsed(releaseStartNanos, REFUSED_FLUSH_TIMEOUT)
-                && findFlushRefusal().isPresent()) {
+        if (isReleasing && isFlushOverdue()) {
             flusher.cancelFlushes();
         }
         Memtable memtable = table.getMemtable();
@@ -349,6 +349,15 @@ public final class OwnedShard {
                 flusher.getMemoryBytes(),
                 table.estimateFileMetadataBytes(),
                 table.getHiddenRowLogBytes() + ledger.estimateMemoryBytes());
+    }
+
+    /** A shard that is released during its replay may not fit in memory until it is flushed, which no timeout may prevent on every node. */
+    private boolean isFlushOverdue() {
+        return (context.hasElapsed(releaseStartNanos, REFUSED_FLUSH_TIMEOUT)
+                        && findFlushRefusal().isPresent())
+                || ((shardSet.log.hasSlowUploads()
+                                || (hasReplayedLog && context.hasElapsed(releaseStartNanos, FLUSH_TIMEOUT)))
+                        && SafetyRule.RELEASE_CANCELS_OVERDUE_FLUSH.isEnforced());
     }
 
     void handleManifestChange() {

@@ -429,6 +429,7 @@ public final class ShardSet {
 
     public void fillStatus(NodeStatus.Builder status) {
         status.setIsDraining(lease.isDraining())
+                .setHasSlowUploads(log.hasSlowUploads())
                 .setOwnedShardCount(getServingShardIds().size());
         backlog.fillStatus(status);
         context.metrics.installLatency.fillStatus(status);

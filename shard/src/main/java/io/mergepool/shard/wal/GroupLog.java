@@ -76,6 +76,7 @@ public final class GroupLog implements TenantCatalogs {
 
     private final HostContext context;
     private final StreamLeaders leaders;
+    private final OwnerUploadMonitor uploadMonitor;
     private final Map<Integer, StreamFollower> followersByStream = new ConcurrentSkipListMap<>();
     private final List<IntConsumer> catalogListeners = new CopyOnWriteArrayList<>();
     private volatile boolean isIsolated;
@@ -93,8 +94,14 @@ public final class GroupLog implements TenantCatalogs {
                 leaseStamper,
                 new LogPeers(context, this::handleRequest),
                 this::fetchDemands);
+        this.uploadMonitor = new OwnerUploadMonitor(context, leaders.uploadProbes);
         var _ = context.termination.thenRun(
                 () -> followersByStream.values().forEach(follower -> follower.connection.failCalls()));
+    }
+
+    /** Returns the value of {@code NodeStatus.has_slow_uploads}. */
+    public boolean hasSlowUploads() {
+        return uploadMonitor.hasSlowUploads();
     }
 
     public boolean isIsolated() {
@@ -214,7 +221,13 @@ public final class GroupLog implements TenantCatalogs {
             fetchDemands(request.getStreamIndex());
             return CompletableFuture.completedFuture(LogResponse.getDefaultInstance());
         }
-        if (request.hasWitnessedTerm()) {
+        if (request.hasUploadProbeBytes()) {
+            return leaders.uploadProbes.handleRequest(request);
+        }
+        if (request.hasLeaderHandover()) {
+            return CompletableFuture.completedFuture(request).thenComposeAsync(leaders::acceptHandover, context.loop);
+        }
+        if (request.hasWitnessedTerm() || request.hasWitnessQuery()) {
             return CompletableFuture.completedFuture(leaders.witness.handleRequest(request));
         }
         if (request.hasForwardedSections()) {
@@ -300,6 +313,7 @@ public final class GroupLog implements TenantCatalogs {
             shard.recentRowCount *= RECENT_ROWS_DECAY_PER_TICK;
         }
         followersByStream.values().forEach(StreamFollower::handleTick);
+        uploadMonitor.handleTick();
         context.scheduleTask(context.configuration.log().getTickInterval(), this::tickPeriodically);
     }
 }

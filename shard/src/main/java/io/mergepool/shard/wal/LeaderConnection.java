@@ -63,6 +63,9 @@ final class LeaderConnection {
     private volatile boolean hasResponse;
     private volatile boolean hasFailure;
     private int silentTickCount;
+    /** For the current period of silence. */
+    private LeaderSilenceCheck silenceCheck;
+
     private double timeoutTickCount = LogConfiguration.TICKS_PER_LEADER_TIMEOUT;
     private boolean isFindingLeader;
     private boolean isCheckingLeader;
@@ -75,6 +78,7 @@ final class LeaderConnection {
         this.localLeaders = localLeaders;
         this.streamIndex = streamIndex;
         this.assemblers = new AssemblerRotation(context);
+        this.silenceCheck = new LeaderSilenceCheck(context, streamIndex);
         this.prefix = BucketLayout.getStreamPrefix(context.configuration.groupName(), streamIndex);
     }
 
@@ -186,7 +190,11 @@ final class LeaderConnection {
         boolean isSilent = !hasResponse && (hasFailure || !target.calls().isEmpty());
         hasResponse = false;
         hasFailure = false;
-        silentTickCount = isSilent ? silentTickCount + 1 : 0;
+        if (isSilent) {
+            silentTickCount++;
+        } else if (silentTickCount > 0) {
+            endSilence();
+        }
         if (silentTickCount >= TICKS_BEFORE_READING_RECORD
                 || (isSilent && target.record().getLeaderId().isEmpty())) {
             findLeader(mayLead);
@@ -197,9 +205,15 @@ final class LeaderConnection {
             context.handleResult(callLeader(LogRequest.newBuilder()), _ -> {}, _ -> {
                 if (target.record().getTerm() == term) {
                     silentTickCount += TICKS_PER_FAILED_HEARTBEAT;
+                    silenceCheck.recordFailedHeartbeat();
                 }
             });
         }
+    }
+
+    private void endSilence() {
+        silentTickCount = 0;
+        silenceCheck = new LeaderSilenceCheck(context, streamIndex);
     }
 
     private void setTimeout(double tickCount) {
@@ -214,9 +228,15 @@ final class LeaderConnection {
         isFindingLeader = true;
         CompletableFuture<StreamRecord> current = StoredStream.readStream(context.store, prefix)
                 .thenCompose(stream -> {
-                    boolean hasTimedOut = !hasResponse
-                            && stream.record().getTerm() == target.record().getTerm()
-                            && silentTickCount >= (int) timeoutTickCount;
+                    boolean isSilent = !hasResponse
+                            && silentTickCount > 0
+                            && stream.record().getTerm() == target.record().getTerm();
+                    if (isSilent && mayLead) {
+                        silenceCheck.queryWitnesses(stream.record());
+                    }
+                    boolean hasTimedOut = isSilent
+                            && silentTickCount >= (int) timeoutTickCount
+                            && silenceCheck.allowsClaim(stream.record(), silentTickCount);
                     return mayLead
                                     && (hasTimedOut
                                             || stream.record().getLeaderId().isEmpty())
@@ -240,7 +260,7 @@ final class LeaderConnection {
         if (previous.record().getTerm() > 0) {
             setTimeout(2 * timeoutTickCount);
         }
-        silentTickCount = 0;
+        endSilence();
         target = createTarget(record);
         failCalls(previous, _ -> true);
     }

@@ -1,7 +1,7 @@
 package io.mergepool.shard.wal;
 
 import io.mergepool.common.SafetyRule;
-import io.mergepool.protocol.LeaseWitness;
+import io.mergepool.protocol.LogPeer;
 import io.mergepool.protocol.StreamRecord;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.ownership.NodeMember;
@@ -47,7 +47,6 @@ final class LeaderLease {
     private long sentRenewalCount;
     private long lastLatencyNanos;
     private long lastSendNanos;
-    private long lastWitnessRoundNanos;
     private long lastResponseNanos;
     private long lastUseNanos;
     private int inFlightCount;
@@ -61,7 +60,6 @@ final class LeaderLease {
         this.witnesses = new LeaseWitnesses(term, localWitness, members, renewalListener);
         lastSendNanos = term.loop.getNanoTime();
         lastResponseNanos = lastSendNanos;
-        lastWitnessRoundNanos = lastSendNanos;
         lastUseNanos = lastSendNanos;
         lastLatencyNanos = MAX_EXCUSED_LATENCY.toNanos();
     }
@@ -106,11 +104,10 @@ final class LeaderLease {
         if (inFlightCount == 0) {
             renewLease();
         }
-        renewGrantsIfDue(BUSY_RENEWAL_INTERVAL);
         return false;
     }
 
-    private boolean isValid(Renewal renewal, List<LeaseWitness> recordedWitnesses) {
+    private boolean isValid(Renewal renewal, List<LogPeer> recordedWitnesses) {
         if (recordedWitnesses.isEmpty()) {
             return renewal.sendTime().isWithin(term.loop, duration);
         }
@@ -140,16 +137,8 @@ final class LeaderLease {
         if (inFlightCount < MAX_IN_FLIGHT_COUNT && term.hasElapsed(lastSendNanos, interval)) {
             renewLease();
         }
-        renewGrantsIfDue(witnesses.hasMissedRound() ? BUSY_RENEWAL_INTERVAL : interval);
+        witnesses.renewGrants();
         witnesses.selectWitnesses(isServing || SafetyRule.WITNESSES_STAY_UNTIL_TERM_SERVES.isRemoved());
-    }
-
-    /** @param interval in leader timeouts */
-    private void renewGrantsIfDue(double interval) {
-        if (term.hasElapsed(lastWitnessRoundNanos, interval)) {
-            lastWitnessRoundNanos = term.loop.getNanoTime();
-            witnesses.renewGrants();
-        }
     }
 
     private void renewLease() {

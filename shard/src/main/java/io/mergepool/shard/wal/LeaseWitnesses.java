@@ -1,7 +1,7 @@
 package io.mergepool.shard.wal;
 
 import io.mergepool.common.SafetyRule;
-import io.mergepool.protocol.LeaseWitness;
+import io.mergepool.protocol.LogPeer;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.StreamRecord;
@@ -47,9 +47,9 @@ final class LeaseWitnesses {
     private final Supplier<List<NodeMember>> members;
     private final Runnable grantListener;
     private final LogRequest request;
-    private final Map<LeaseWitness, Peer> peers = new LinkedHashMap<>();
+    private final Map<LogPeer, Peer> peers = new LinkedHashMap<>();
     /** Those of an edit of the record that is in flight. */
-    private @Nullable List<LeaseWitness> nextWitnesses;
+    private @Nullable List<LogPeer> nextWitnesses;
 
     private @Nullable Long lastSearchNanos;
 
@@ -65,30 +65,23 @@ final class LeaseWitnesses {
                 .build();
     }
 
-    private List<LeaseWitness> getRecordedWitnesses() {
+    private List<LogPeer> getRecordedWitnesses() {
         return term.getStream().record().getWitnessesList();
     }
 
     /** Returns whether {@code condition} holds for the witnesses of each record that a successor may replace now. */
-    boolean matchesAllRecords(Predicate<List<LeaseWitness>> condition) {
+    boolean matchesAllRecords(Predicate<List<LogPeer>> condition) {
         return condition.test(getRecordedWitnesses())
                 && (nextWitnesses == null
                         || condition.test(nextWitnesses)
                         || SafetyRule.LEASE_NEEDS_WITNESSES_OF_EDIT_IN_FLIGHT.isRemoved());
     }
 
-    boolean hasValidGrant(LeaseWitness witness) {
+    boolean hasValidGrant(LogPeer witness) {
         Peer peer = peers.get(witness);
         return peer != null
                 && peer.grantTime != null
                 && peer.grantTime.isWithin(term.loop, term.configuration.getLeaderLease());
-    }
-
-    /** Returns whether the last round of calls lacks the grant of a witness, which further rounds then find to have failed. */
-    boolean hasMissedRound() {
-        return getRecordedWitnesses().stream()
-                .map(peers::get)
-                .anyMatch(peer -> peer != null && peer.missedRoundCount > 0);
     }
 
     /**
@@ -115,7 +108,7 @@ final class LeaseWitnesses {
                 .toList());
     }
 
-    private CompletableFuture<LogResponse> callWitness(LeaseWitness witness) {
+    private CompletableFuture<LogResponse> callWitness(LogPeer witness) {
         return isLocal(witness)
                 ? CompletableFuture.completedFuture(localWitness.handleRequest(request))
                 : term.host
@@ -125,7 +118,7 @@ final class LeaseWitnesses {
                         .exceptionally(_ -> LogResponse.getDefaultInstance());
     }
 
-    private boolean isLocal(LeaseWitness witness) {
+    private boolean isLocal(LogPeer witness) {
         return witness.getNodeId().equals(term.host.nodeId);
     }
 
@@ -137,7 +130,7 @@ final class LeaseWitnesses {
                 .forEach(this::renewGrant);
     }
 
-    private void renewGrant(LeaseWitness witness) {
+    private void renewGrant(LogPeer witness) {
         Peer peer = peers.computeIfAbsent(witness, _ -> new Peer());
         peer.missedRoundCount++;
         if (peer.inFlightCount == MAX_IN_FLIGHT_COUNT) {
@@ -164,8 +157,8 @@ final class LeaseWitnesses {
      * @param mayEditRecord false until the term serves: the record must lead a successor to the witnesses of an earlier lease
      */
     void selectWitnesses(boolean mayEditRecord) {
-        List<LeaseWitness> recorded = getRecordedWitnesses();
-        List<LeaseWitness> responsive = recorded.stream()
+        List<LogPeer> recorded = getRecordedWitnesses();
+        List<LogPeer> responsive = recorded.stream()
                 .filter(witness -> !isLocal(witness)
                         && (!peers.containsKey(witness)
                                 || peers.get(witness).missedRoundCount <= MAX_MISSED_ROUND_COUNT))
@@ -173,16 +166,13 @@ final class LeaseWitnesses {
         if (nextWitnesses != null || responsive.size() == WITNESS_COUNT) {
             return;
         }
-        List<LeaseWitness> candidates = members.get().stream()
+        List<LogPeer> candidates = members.get().stream()
                 .filter(member -> !member.isDraining())
-                .map(member -> LeaseWitness.newBuilder()
-                        .setNodeId(member.nodeId())
-                        .setAddress(member.address())
-                        .build())
+                .map(member -> LogPeers.createPeer(member.nodeId(), member.address()))
                 .filter(witness -> !isLocal(witness) && !recorded.contains(witness))
                 .toList();
         peers.keySet().removeIf(witness -> !recorded.contains(witness) && !candidates.contains(witness));
-        List<LeaseWitness> selected = Stream.concat(
+        List<LogPeer> selected = Stream.concat(
                         responsive.stream(), candidates.stream().filter(this::hasValidGrant))
                 .limit(WITNESS_COUNT)
                 .toList();

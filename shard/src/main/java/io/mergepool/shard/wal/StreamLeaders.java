@@ -1,14 +1,18 @@
 package io.mergepool.shard.wal;
 
 import io.mergepool.common.EventLoop;
+import io.mergepool.common.SafetyRule;
+import io.mergepool.protocol.LeaderHandover;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogRequestOrBuilder;
 import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.StreamRecord;
+import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.ownership.LeaseStamper;
 import io.mergepool.shard.ownership.NodeMember;
 import io.mergepool.shard.ownership.SenderFence;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +30,7 @@ import java.util.random.RandomGenerator;
 final class StreamLeaders {
     final LeaseStamper leaseStamper;
     final TermWitness witness;
+    final UploadProbes uploadProbes;
     final LogPeers peers;
 
     private final HostContext host;
@@ -57,6 +62,7 @@ final class StreamLeaders {
         this.host = host;
         this.members = members;
         this.witness = new TermWitness(host.loop);
+        this.uploadProbes = new UploadProbes(host, members);
         this.loop = host.environment.leaderLoop();
         this.random = new SplittableRandom(host.environment.random().nextLong());
         this.memory = new LeaderMemory(
@@ -98,8 +104,12 @@ final class StreamLeaders {
         boolean isShort = request.hasCommit()
                 || request.hasReservationRequest()
                 || request.getFetch().getIsForRead();
-        CompletableFuture<LogResponse> response =
-                callOnLoop(isShort ? loop::executeUnordered : loop, result -> admitRequest(request, result));
+        // A heartbeat asks whether the loop runs, and not how long its queue is.
+        Executor executor = request.getOperationCase() == LogRequest.OperationCase.OPERATION_NOT_SET
+                        && SafetyRule.HEARTBEAT_PASSES_QUEUED_TASKS.isEnforced()
+                ? loop.getUrgentView()
+                : isShort ? loop::executeUnordered : loop;
+        CompletableFuture<LogResponse> response = callOnLoop(executor, result -> admitRequest(request, result));
         return response.thenApply(value -> value.toBuilder()
                 .setClock(senderFence.readClocks())
                 .setWindowBytes(memory.records.getWindowBytes())
@@ -141,6 +151,29 @@ final class StreamLeaders {
 
     /** Tries to replace the leader of {@code observed}, and returns the record as it is afterwards. */
     CompletableFuture<StreamRecord> claimStream(int streamIndex, StoredStream observed) {
+        return claimStream(streamIndex, observed, Duration.ZERO);
+    }
+
+    /** Replaces the sender of {@code request}, a LeaderHandover. Call it on the host's event loop. */
+    CompletableFuture<LogResponse> acceptHandover(LogRequest request) {
+        LeaderHandover handover = request.getLeaderHandover();
+        int streamIndex = request.getStreamIndex();
+        return StoredStream.readStream(
+                        host.store, BucketLayout.getStreamPrefix(host.configuration.groupName(), streamIndex))
+                .thenCompose(stream -> stream.record().getTerm() == handover.getTerm()
+                                && stream.record().getLeaderId().equals(handover.getLeaderId())
+                        ? claimStream(streamIndex, stream, Duration.ofMillis(handover.getWriteTimeoutMillis()))
+                        : CompletableFuture.completedFuture(stream.record()))
+                .thenApply(record -> {
+                    if (record.getTerm() <= handover.getTerm()) {
+                        throw LeaderTerm.createNotLeaderError(host, streamIndex);
+                    }
+                    return LogResponse.getDefaultInstance();
+                });
+    }
+
+    private CompletableFuture<StreamRecord> claimStream(
+            int streamIndex, StoredStream observed, Duration handoverTimeout) {
         return callOnLoop(loop, result -> {
             if (isStopping || isIsolated) {
                 result.complete(observed.record());
@@ -160,6 +193,7 @@ final class StreamLeaders {
                 }
             });
             HostContext.forwardOutcome(leader.claimStream(), result);
+            new LeaderUploadMonitor(term, uploadProbes, handoverTimeout).checkPeriodically();
         });
     }
 

@@ -33,6 +33,11 @@ final class TermWitness {
         long initialNanos = nowNanos - INITIAL_GRANT_AGE.toNanos();
         Grants previous =
                 grantsByStream.getOrDefault(request.getStreamIndex(), new Grants(0, initialNanos, initialNanos));
+        if (request.hasWitnessQuery()) {
+            return LogResponse.newBuilder()
+                    .setLastGrantAgeNanos(nowNanos - previous.lastGrantNanos())
+                    .build();
+        }
         if (term < previous.term() && SafetyRule.WITNESS_REFUSES_EARLIER_TERM.isEnforced()) {
             return LogResponse.getDefaultInstance();
         }

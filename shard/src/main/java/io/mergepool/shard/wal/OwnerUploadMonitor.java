@@ -1,0 +1,102 @@
+package io.mergepool.shard.wal;
+
+import com.google.common.collect.Comparators;
+import io.mergepool.common.SafetyRule;
+import io.mergepool.shard.HostContext;
+import io.mergepool.store.PendingWrites;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether this node's uploads are too slow for it to own shards. While a write of its shards is overdue, it and another node
+ * upload a probe at the same time. See journal/upload-health.md. Event loop only.
+ */
+final class OwnerUploadMonitor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(OwnerUploadMonitor.class);
+    private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration COMPARISON_INTERVAL = Duration.ofSeconds(5);
+    /** A probe that is stored within this time is never slow. */
+    private static final Duration MIN_PROBE_TIMEOUT = Duration.ofSeconds(2);
+    /** Keeps an intermittent link from moving the shards back and forth. */
+    private static final int TIMELY_PROBE_COUNT_TO_RECOVER = 3;
+
+    private final HostContext context;
+    private final UploadProbes probes;
+    private CompletableFuture<Void> ownProbe = CompletableFuture.completedFuture(null);
+    private long lastComparisonNanos;
+    /** The size of the write that has made this node slow, or 0 if it is not. */
+    private int slowWriteBytes;
+
+    private int timelyProbeCount;
+
+    OwnerUploadMonitor(HostContext context, UploadProbes probes) {
+        this.context = context;
+        this.probes = probes;
+        this.lastComparisonNanos = context.loop.getNanoTime();
+    }
+
+    boolean hasSlowUploads() {
+        return slowWriteBytes > 0;
+    }
+
+    void handleTick() {
+        if (!context.hasElapsed(lastComparisonNanos, COMPARISON_INTERVAL)
+                || context.store.isThrottled()
+                || context.store.findRefusal().isPresent()) {
+            return;
+        }
+        if (hasSlowUploads()) {
+            compareProbes(slowWriteBytes, this::handleRecoveryProbe);
+        } else if (SafetyRule.OWNER_WITH_OVERDUE_WRITE_REPORTS_SLOW_UPLOADS.isEnforced()) {
+            context.store
+                    .getPendingWrites()
+                    .findOverdueWrite(WRITE_TIMEOUT)
+                    .ifPresent(write -> compareProbes(write.getSizeBytes(), isTimely -> handleProbe(write, isTimely)));
+        }
+    }
+
+    /** @param resultHandler receives whether this node's probe was timely. It is not called if the peer's probe fails */
+    private void compareProbes(int sizeBytes, Consumer<Boolean> resultHandler) {
+        long startNanos = context.loop.getNanoTime();
+        lastComparisonNanos = startNanos;
+        probes.selectPeer().ifPresent(peer -> {
+            if (ownProbe.isDone()) {
+                ownProbe = probes.uploadProbe(sizeBytes);
+            }
+            CompletableFuture<Void> probe = ownProbe;
+            context.handleResult(probes.requestProbe(peer, sizeBytes), isStored -> {
+                Duration peerDuration = Duration.ofNanos(context.loop.getNanoTime() - startNanos);
+                Duration timeout = SafetyRule.SLOW_UPLOADS_ARE_RELATIVE_TO_PEER.isEnforced()
+                        ? Comparators.max(MIN_PROBE_TIMEOUT, peerDuration.multipliedBy(UploadProbes.SLOWDOWN_FACTOR))
+                        : MIN_PROBE_TIMEOUT;
+                if (isStored) {
+                    context.scheduleTask(
+                            timeout.minus(peerDuration),
+                            () -> resultHandler.accept(probe.state() == CompletableFuture.State.SUCCESS));
+                }
+            });
+        });
+    }
+
+    private void handleProbe(PendingWrites.Write write, boolean isTimely) {
+        if (!isTimely && write.isPending() && !hasSlowUploads()) {
+            LOGGER.warn(
+                    "This node's uploads are slower than another node's: a write of size_bytes={} is not stored after {} ms",
+                    write.getSizeBytes(),
+                    write.getAge().toMillis());
+            slowWriteBytes = Math.max(1, write.getSizeBytes());
+            timelyProbeCount = 0;
+        }
+    }
+
+    private void handleRecoveryProbe(boolean isTimely) {
+        timelyProbeCount = isTimely ? timelyProbeCount + 1 : 0;
+        if (timelyProbeCount == TIMELY_PROBE_COUNT_TO_RECOVER) {
+            LOGGER.info("This node's uploads are as fast as another node's again");
+            slowWriteBytes = 0;
+        }
+    }
+}

@@ -1,0 +1,187 @@
+package io.mergepool.simulation;
+
+import static io.mergepool.simulation.ScriptedCluster.SHARD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergepool.common.SafetyRule;
+import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.format.batch.RowBatch;
+import io.mergepool.protocol.StreamRecord;
+import io.mergepool.shard.BucketLayout;
+import io.mergepool.simulation.SimulatedBucket.Fault;
+import io.mergepool.simulation.SimulatedBucket.Operation;
+import io.mergepool.store.StoredMessages;
+import io.mergepool.testsupport.DetectsRemoval;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The first node leads the stream and owns its only shard. Leases and other small objects are never slow. Times are virtual. */
+class SlowUploadTest {
+    private static final String RECORD_KEY = BucketLayout.getStreamPrefix(SimulatedCluster.GROUP_NAME, 0) + "leader";
+    private static final List<String> NODE_NAMES = List.of("first", "second", "third");
+    private static final int MAX_FAST_BYTES = 1000;
+    private static final Duration STALL_DURATION = Duration.ofMinutes(10);
+    private static final Duration MAX_GAP = Duration.ofSeconds(8);
+
+    private final ScriptedCluster script = new ScriptedCluster();
+    private final Simulator simulator = script.simulator;
+    private final SimulatedBucket bucket = script.cluster.bucket;
+    private final SimulatedNode first = script.owner;
+    private final SimulatedNode second = script.startNode("second");
+    private final SimulatedNode third = script.startNode("third");
+    private long lastValue;
+
+    @BeforeEach
+    void refreshMembers() {
+        script.cluster.getNodes().forEach(node -> simulator.waitForResult(node.host.refreshLiveNodes()));
+        simulator.advanceTime(Duration.ofSeconds(5));
+    }
+
+    private StreamRecord readRecord() {
+        return StoredMessages.decodeMessage(
+                RECORD_KEY, bucket.readObject(RECORD_KEY).orElseThrow(), StreamRecord.parser());
+    }
+
+    private CompletableFuture<?> commitLargeBatch() {
+        RowBatch rows =
+                script.createUpserts(++lastValue, LongStream.range(0, 1000).toArray());
+        TestTable.applyChanges(script.expectedRows, TestTable.listChanges(rows));
+        return second.writer.commitRows(Map.of(SHARD, BatchCodec.encode(rows)), null);
+    }
+
+    private void assertSucceedsWithin(CompletableFuture<?> result, Duration timeout) {
+        assertThat(simulator.runUntil(result::isDone, timeout)).isTrue();
+        result.join();
+    }
+
+    private void assertOwnerHasAllRows() {
+        simulator.waitForResult(script.owner.host.awaitAcknowledgedWrites(List.of(SHARD)));
+        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
+    }
+
+    private void delayUploads(String name, Duration delay) {
+        bucket.setUploadDelay(name, MAX_FAST_BYTES, delay);
+    }
+
+    @DetectsRemoval(SafetyRule.LEADER_WITH_OVERDUE_WRITE_HANDS_OVER)
+    void leaderWithSlowUploadsHandsOverToNodeWithoutShards() {
+        delayUploads("first", STALL_DURATION);
+
+        assertSucceedsWithin(commitLargeBatch(), MAX_GAP);
+
+        assertThat(readRecord().getLeaderId()).isNotEqualTo(first.host.getNodeId());
+        assertOwnerHasAllRows();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FAIL", "HOLD", "REFUSE"})
+    void leaderHandsOverWhateverHappensToItsSlots(Fault fault) {
+        bucket.setFaultScript(request -> request.processName().equals("first")
+                        && request.operation() == Operation.PUT
+                        && request.key().contains("/wal/")
+                ? fault
+                : Fault.NONE);
+
+        assertSucceedsWithin(commitLargeBatch(), MAX_GAP);
+
+        assertOwnerHasAllRows();
+    }
+
+    @Test
+    void handoverSkipsPeerWhoseUploadsAreSlowToo() {
+        for (String slowPeer : List.of("second", "third")) {
+            long term = readRecord().getTerm();
+            NODE_NAMES.forEach(name -> delayUploads(name, Duration.ZERO));
+            delayUploads(readRecord().getLeaderAddress(), STALL_DURATION);
+            delayUploads(slowPeer, STALL_DURATION);
+
+            assertSucceedsWithin(commitLargeBatch(), MAX_GAP);
+
+            assertThat(readRecord().getTerm()).isEqualTo(term + 1);
+            simulator.advanceTime(Duration.ofMinutes(1));
+        }
+    }
+
+    @Test
+    void stoppingLeaderWithStalledSlotHandsOver() {
+        delayUploads("first", STALL_DURATION);
+        CompletableFuture<?> write = commitLargeBatch();
+        simulator.advanceTime(Duration.ofMillis(500));
+
+        assertSucceedsWithin(first.host.stop(), MAX_GAP);
+
+        script.acquireOnNewNode("fourth");
+        simulator.waitForResult(write);
+        assertOwnerHasAllRows();
+    }
+
+    @DetectsRemoval(SafetyRule.HANDOVER_NEEDS_FASTER_PEER)
+    void storeThatIsSlowForAllNodesCausesNoTakeover() {
+        NODE_NAMES.forEach(name -> delayUploads(name, Duration.ofSeconds(12)));
+
+        for (int index = 0; index < 5; index++) {
+            CompletableFuture<?> write = commitLargeBatch();
+            assertThat(simulator.runUntil(() -> first.getStatus().getHasSlowUploads(), Duration.ofSeconds(30)))
+                    .isFalse();
+            assertThat(write).isCompleted();
+        }
+
+        assertThat(readRecord().getTerm()).isEqualTo(1);
+    }
+
+    @DetectsRemoval(SafetyRule.SLOW_UPLOADS_ARE_RELATIVE_TO_PEER)
+    void ownerThatIsOnlyALittleSlowerThanItsPeersIsNotSlow() {
+        simulator.waitForResult(commitLargeBatch());
+        NODE_NAMES.forEach(name -> delayUploads(name, Duration.ofMillis(name.equals("first") ? 4000 : 1500)));
+        bucket.setFaultScript(request -> request.key().endsWith(".delta") ? Fault.HOLD : Fault.NONE);
+
+        assertThat(simulator.runUntil(() -> first.getStatus().getHasSlowUploads(), Duration.ofMinutes(1)))
+                .isFalse();
+    }
+
+    @DetectsRemoval(SafetyRule.HANDOVER_DOUBLES_WRITE_TIMEOUT)
+    void loadThatSlowsDownEveryLeaderCausesFewTakeovers() {
+        for (int index = 0; index < 200; index++) {
+            String leaderName = readRecord().getLeaderAddress();
+            NODE_NAMES.forEach(
+                    name -> delayUploads(name, name.equals(leaderName) ? Duration.ofSeconds(6) : Duration.ZERO));
+            var _ = commitLargeBatch();
+            simulator.advanceTime(Duration.ofMillis(500));
+        }
+
+        assertThat(readRecord().getTerm()).isBetween(2L, 3L);
+    }
+
+    @DetectsRemoval(SafetyRule.RELEASE_CANCELS_OVERDUE_FLUSH)
+    void releaseLeavesRowsInLogIfFlushStalls() {
+        simulator.waitForResult(commitLargeBatch());
+        assertOwnerHasAllRows();
+        delayUploads("first", STALL_DURATION);
+
+        assertSucceedsWithin(first.host.releaseShard(SHARD), Duration.ofSeconds(4));
+
+        script.acquireOnNewNode("fourth");
+        assertOwnerHasAllRows();
+    }
+
+    @DetectsRemoval(SafetyRule.OWNER_WITH_OVERDUE_WRITE_REPORTS_SLOW_UPLOADS)
+    void ownerReportsSlowUploadsUntilItsProbesAreTimely() {
+        simulator.waitForResult(commitLargeBatch());
+        delayUploads("first", Duration.ofSeconds(20));
+        script.waitUntil(() -> first.getStatus().getHasSlowUploads());
+
+        assertThat(simulator.runUntil(() -> !first.getStatus().getHasSlowUploads(), Duration.ofMinutes(2)))
+                .isFalse();
+        assertThat(List.of(second, third)).noneMatch(node -> node.getStatus().getHasSlowUploads());
+
+        delayUploads("first", Duration.ZERO);
+        script.waitUntil(() -> !first.getStatus().getHasSlowUploads());
+    }
+}
