@@ -64,6 +64,19 @@ class HandoverTest {
     }
 
     @Test
+    void failsQueriesOnceTheSuccessorIsAttached() {
+        handOverShard();
+        acquireOnSuccessor();
+        commitRow(3, 1);
+
+        CompletableFuture<?> query = queryFirstNode();
+        simulator.advanceTime(Duration.ofMillis(500));
+
+        assertThat(query).isCompletedExceptionally();
+        assertThat(first.host.getReadableShards()).isEmpty();
+    }
+
+    @Test
     void releasesShardIfNoSuccessorComes() {
         handOverShard();
         commitRow(3, 1);

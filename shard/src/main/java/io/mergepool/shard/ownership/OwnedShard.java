@@ -447,6 +447,9 @@ public final class OwnedShard {
         if (isServing() && isLoaded() && !getManifest().hasBulk()) {
             isHandingOver = true;
             stopJobs();
+            log.setUnattachedFetchHandler(() -> {
+                var _ = releaseShard();
+            });
             CompletableFuture<Void> listing = SafetyRule.HANDED_OVER_SHARD_IS_LISTED_AS_DRAINING.isEnforced()
                     ? shardSet.listAsDraining(id, table)
                     : CompletableFuture.completedFuture(null);

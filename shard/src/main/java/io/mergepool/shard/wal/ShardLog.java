@@ -87,6 +87,7 @@ public final class ShardLog {
     private boolean isResending;
 
     private boolean isDetached;
+    private Runnable unattachedFetchHandler = () -> {};
 
     // GroupLog divides the node's credit by these.
     double recentRowCount;
@@ -408,6 +409,15 @@ public final class ShardLog {
                                     + credit.volume().getExpandedBytes()));
         }
         return position.build();
+    }
+
+    /** {@code handler} runs whenever the leader answers that it has another attachment of the shard than this one. */
+    public void setUnattachedFetchHandler(Runnable handler) {
+        unattachedFetchHandler = handler;
+    }
+
+    void handleUnattachedFetch() {
+        unattachedFetchHandler.run();
     }
 
     /** Fails the shard, whose position would skip entries of the log. */

@@ -276,6 +276,8 @@ final class StreamFollower {
             if (endSlot == SectionDelivery.NOT_ATTACHED) {
                 if (response.containsSlotErrors(index)) {
                     shard.handleDiscontinuity(response.getSlotErrorsOrThrow(index));
+                } else {
+                    shard.handleUnattachedFetch();
                 }
                 continue;
             }
