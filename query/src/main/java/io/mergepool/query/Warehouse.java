@@ -13,7 +13,7 @@ public interface Warehouse extends TableChanges {
     CatalogView readCatalog();
 
     /**
-     * Completes, on an event loop, with a version of the caller's catalog that has every edit acknowledged before this call. Fails
+     * Completes, on a thread that must not block, with a version of the caller's catalog that has every edit acknowledged before this call. Fails
      * with UNAUTHENTICATED if that version has revoked the caller's token.
      */
     CompletableFuture<CatalogView> startCatalogRead();

@@ -1,5 +1,6 @@
 package io.mergepool.frontend.statement;
 
+import java.util.concurrent.CompletionException;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -39,6 +40,10 @@ public final class RequestCatalog {
     private final Session session;
     private boolean isReplicaConfirmed;
 
+/** A read of the leader's catalog that has started during this request. */
+private @Nullable CompletableFuture<CatalogView> startedRead;
+
+
     /** The lookups of the latest plan. */
     private @Nullable PlanningCatalog lookups;
 
@@ -55,14 +60,21 @@ public final class RequestCatalog {
     }
 
     private CatalogView getConfirmedView() {
-        CatalogView view = isReplicaConfirmed
-                ? session.warehouse().getUnconfirmedCatalog()
-                : session.warehouse().readCatalog();
+        CatalogView view = isReplicaConfirmed ? session.warehouse().getUnconfirmedCatalog() : startedRead == null ? session.warehouse().readCatalog() : awaitRead(startedRead);
         isReplicaConfirmed = true;
         return view;
     }
 
-    private PlanningCatalog startLookups(boolean requiresVersion) {
+    private CatalogView awaitRead(CompletableFuture<CatalogView> read) {
+startedRead = null;
+try {
+return read.join();
+} catch (CompletionException error) {
+throw GrpcErrors.toMergepoolException(error);
+}
+}
+
+private PlanningCatalog startLookups(boolean requiresVersion) {
         lookups = new PlanningCatalog(session, session.warehouse().getUnconfirmedCatalog(), requiresVersion);
         areLookupsConfirmed = isReplicaConfirmed;
         return lookups;
@@ -70,6 +82,8 @@ public final class RequestCatalog {
 
     /** Applies {@code describer} to a confirmed catalog, for a result that no execution checks. */
     <T> T createDescription(Function<Catalog, T> describer) {
+// The leader answers while the statement is bound.
+startedRead = session.warehouse().startCatalogRead();
         return runRequest(
                 () -> createPlan(describer, _ -> !requireNonNull(lookups).isUsed()));
     }
@@ -147,7 +161,7 @@ public final class RequestCatalog {
         }
     }
 
-    /** Does not block. Completes on an event loop, with whether the catalog is still at the version of the latest plan. */
+    /** Does not block. Completes on any thread, with whether the catalog is still at the version of the latest plan. */
     public CompletableFuture<Boolean> startConfirmation() {
         PlanningCatalog catalog = requireNonNull(lookups);
         return session.warehouse().startCatalogRead().thenApply(catalog::hasVersionOf);

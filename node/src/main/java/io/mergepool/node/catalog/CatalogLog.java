@@ -1,5 +1,6 @@
 package io.mergepool.node.catalog;
 
+import java.util.function.IntFunction;
 import io.mergepool.common.ProducerPool;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.CatalogEdit;
@@ -36,13 +37,25 @@ public final class CatalogLog {
     }
 
     /** Like {@link #refreshStream} for the tenant's home stream. Fails with CORRUPT_DATA if that has lost the tenant. */
-    public CompletableFuture<CatalogSnapshot> refreshTenant(String tenantName) {
-        CatalogSnapshot previous = catalog.getSnapshot();
-        return refreshStream(previous.getHomeStream(tenantName)).thenApply(current -> {
-            previous.findTenant(tenantName).ifPresent(mismatches::checkTenantIsInLog);
-            return current;
-        });
-    }
+public CompletableFuture<CatalogSnapshot> refreshTenant(String tenantName) {
+return refreshTenant(tenantName, this::refreshStream);
+}
+
+/**
+* Like {@link #refreshTenant(String)}, for a replica that is probably current. A commit position confirms it too, shares its
+* call with queries, and does not pass through this node's event loop. Only the catalog read waits for a new leader.
+*/
+CompletableFuture<CatalogSnapshot> confirmTenant(String tenantName) {
+return refreshTenant(tenantName, streamIndex -> host.readCommitPosition(streamIndex).thenApply(_ -> catalog.getSnapshot()).exceptionallyCompose(_ -> refreshStream(streamIndex)));
+}
+
+private CompletableFuture<CatalogSnapshot> refreshTenant(String tenantName, IntFunction<CompletableFuture<CatalogSnapshot>> streamReader) {
+CatalogSnapshot previous = catalog.getSnapshot();
+return streamReader.apply(previous.getHomeStream(tenantName)).thenApply(current -> {
+previous.findTenant(tenantName).ifPresent(mismatches::checkTenantIsInLog);
+return current;
+});
+}
 
     /** Blocks for {@link #refreshTenant}. */
     public CatalogSnapshot readTenant(String tenantName) {

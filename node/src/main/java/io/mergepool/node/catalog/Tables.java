@@ -117,7 +117,7 @@ public final class Tables {
 
     /** Completes with the current catalog of {@code caller}. */
     public CompletableFuture<CatalogView> readView(TenantCredential caller) {
-        return log.refreshTenant(caller.tenantName()).thenApply(snapshot -> createView(snapshot, caller));
+        return log.confirmTenant(caller.tenantName()).thenApply(snapshot -> createView(snapshot, caller));
     }
 
     void awaitPlacement(CatalogSnapshot.Table table) {
