@@ -19,6 +19,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [Many statements of one row](point-statements.md)
 - [Bulk commits](bulk-commits.md)
 - [Admission of bulk commits](bulk-admission.md)
+- [Writes beside the preparation of a bulk commit](bulk-overlap.md)
 - [Tenant catalogs in the log](catalog-in-the-log.md)
 - [Confirming the catalog replica](confirmed-catalog.md)
 - [ALTER TABLE without rewriting files](schema-changes.md)

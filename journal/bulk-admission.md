@@ -64,6 +64,6 @@ For a small write, the leader tests for each shard whether a commit record waits
 
 ## Open
 
-- A feed waits for the whole preparation, which breaks the promise that a waiting record delays no other. The [bug record](bugs/bulk-preparation-stops-feed.md) has the failed attempt and a design.
+- A feed waited for the whole preparation. It [no longer does](bulk-overlap.md), and grants no longer name the last entry.
 - A write that can never fit is refused only after its sort, and a client that retries `RESOURCE_EXHAUSTED` has it sorted again.
 - A commit record that 0.4.0 logged and did not apply still needs its flush. On a full store its table waits for space, or for `DROP TABLE`.

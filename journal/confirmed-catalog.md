@@ -38,6 +38,27 @@ no shard. The new build also has the other fixes of its release. Each run was st
 
 A one-row `INSERT` and a repeat were not measured.
 
+### The second round trip of a Flight SQL lookup
+
+`GetFlightInfo` announces a schema, so it needs the leader, as `DoGet` does. One pair of nodes switched between four variants every 100 ms, beside one
+sequential pyarrow client. All processes shared two CPUs of a busy machine, with the C1 compiler only. Medians of `GetFlightInfo` in three rounds, in ms; `DoGet` took 3.6 to 5.9 ms.
+
+| Variant | First node | Second node |
+|---|---|---|
+| No confirmation, as in 0.4.0 | 2.29, 1.64, 1.75 | 2.10, 1.66, 1.81 |
+| A catalog read after binding | 2.69, 2.09, 2.07 | 3.46, 2.89, 3.13 |
+| A commit position after binding, which skips the node's event loop | 2.65, 1.97, 2.04 | 3.47, 2.86, 3.06 |
+| **A commit position during binding** | 2.58, 1.79, 1.88 | 3.19, 2.62, 2.96 |
+
+That recovers 28% to 68% of the difference on the first node, and 13% to 22% on the second. The event loops were the wrong guess: the cost is the call itself.
+It remains, and the clients that set `mergepool-schema-source: stream` or send only `DoGet` avoid it for parameterized lookups. Not built:
+
+| Option | Obstacle |
+|---|---|
+| Announce the replica's schema, and let `DoGet` check it | The client gets an outdated schema, and then `NOT_FOUND`, after an `ALTER` that was acknowledged |
+| Run the lookup in `GetFlightInfo`, or put its position in the ticket | `DoGet` would miss a write that is acknowledged between the two calls, and a ticket would hold state |
+| The leader promises with each read that the catalog stays unchanged for some milliseconds | Removes the call on a busy node. But each edit waits for those promises, and the replica is then trusted by a clock, not confirmed after the request began |
+
 ## Wrong guesses
 
 - The leader seemed the place to check a repeat's table. But it answers a repeat without its lease, so after a pause its own catalog can be

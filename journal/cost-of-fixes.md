@@ -29,4 +29,8 @@ Two nodes and one sequential Python client, 4 s for each kind, on new processes.
 | One-row `UPDATE`, Flight SQL | 37.1, 37.0 | 37.0, 28.3 |
 | One-row `UPDATE`, PostgreSQL protocol | 37.0, 37.1 | 37.1, 36.8 |
 
-Lookups were slower in both pairs, by about 40% over Flight SQL and 20% over the PostgreSQL protocol. `GetFlightInfo` and `Describe` now [ask the leader](confirmed-catalog.md); how much of the difference that explains was not measured.
+Lookups were slower in both pairs, by about 40% over Flight SQL and 20% over the PostgreSQL protocol. `GetFlightInfo` and `Describe` now [ask the leader](confirmed-catalog.md); a later measurement there gives that call's share.
+
+The 37 ms of an `UPDATE` are the documented budget of 27 slots a second (`--wal-puts-per-second`), and not a cost of the statement. An idle stream saves up 540 slots.
+The `INSERT` runs came first and used those: 4 s at 6 ms are 670 slots. With the order reversed, on two CPUs of a busy machine, an `UPDATE` took 16 to 17 ms
+once it was compiled and an `INSERT` 13 to 14 ms, until the budget was used up. The next `UPDATE` runs took 36.8 ms.

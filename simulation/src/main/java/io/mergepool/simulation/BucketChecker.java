@@ -303,6 +303,8 @@ final class BucketChecker implements SimulatedBucket.Listener {
                         != manifest.getLog().getGeneration()) {
             simulator.recordEvent("stream changed", "");
         }
+        boolean endsBulkOverlap =
+                history.manifest.hasBulkOverlap() && !manifest.hasBulkOverlap() && !manifest.getIsDropped();
         history.manifest = manifest;
         for (FileMetadata file : removed) {
             liveNames.remove(file.getName());
@@ -337,7 +339,10 @@ final class BucketChecker implements SimulatedBucket.Listener {
                 if (bulkCommitChecker != null) {
                     history.rows.clear();
                     history.rows.putAll(readFiles(manifest, FileMetadata.getDefaultInstance()));
-                    bulkCommitChecker.accept(manifest, new TreeMap<>(history.rows));
+                    // The files of an overlap are no state of the log until its commit record is flushed.
+                    if (!manifest.hasBulkOverlap()) {
+                        bulkCommitChecker.accept(manifest, new TreeMap<>(history.rows));
+                    }
                 }
             }
             installCount += cluster.attemptChecker.checkInstalls(
@@ -345,6 +350,12 @@ final class BucketChecker implements SimulatedBucket.Listener {
             checkFiles(history, FileMetadata.getDefaultInstance());
             if (manifest.hasVisibility()) {
                 checkFiles(history, manifest.getVisibility());
+            }
+        }
+        if (endsBulkOverlap) {
+            simulator.recordEvent("bulk overlap flushed", "");
+            if (bulkCommitChecker != null) {
+                bulkCommitChecker.accept(manifest, new TreeMap<>(history.rows));
             }
         }
     }

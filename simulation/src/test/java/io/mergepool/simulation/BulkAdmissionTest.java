@@ -341,9 +341,9 @@ class BulkAdmissionTest extends BulkScenario {
         assertThat(readRows()).isEqualTo(script.expectedRows);
     }
 
-    /** The leader delays no write while an owner is silent. */
-    @DetectsRemoval(SafetyRule.BULK_GRANT_COVERS_LAST_ENTRY)
-    void endsGrantAtNextRow() {
+    /** The other owner is silent, so the rows follow the grant of this one. */
+    @Test
+    void needsNoSpaceForRowsAfterGrant() {
         SimulatedNode second = script.startNode("second");
         simulator.waitForResult(second.host.createShard(OTHER_SHARD, "tenant", "other", script.cluster.table.schema()));
         simulator.waitForResult(second.acquireShard(OTHER_SHARD));
@@ -359,12 +359,13 @@ class BulkAdmissionTest extends BulkScenario {
         commitFeed(script.createUpserts(1, 1, 2));
         refuseShardFiles();
         second.process.resume();
+        expectUpserts(2, 3);
 
-        assertThat(awaitError(outcome)).hasMessageContaining("The object store refuses writes");
+        assertThat(simulator.waitForResult(outcome).getRowCount()).isOne();
         assertThat(readRows()).isEqualTo(script.expectedRows);
     }
 
-    @DetectsRemoval(SafetyRule.WAITING_BULK_COMMIT_DELAYS_WRITES)
+    @Test
     void commitsBesideContinuousFeed() {
         Bulk bulk = new Bulk(script.owner).stageUpserts(2, 2, 3);
         CommitRequest record = bulk.sortRows();

@@ -3,7 +3,6 @@ package io.mergepool.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.protocol.CommitOutcome;
-import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,8 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A feed and a bulk commit whose preparation is slow must both make progress. All durations are in virtual time. */
 class BulkFeedDelayTest extends BulkScenario {
-    private static final String KNOWN_ISSUE =
-            "Writes wait for the whole preparation of a bulk commit; see journal/bugs/bulk-preparation-stops-feed.md";
+
     private static final Duration MAX_WRITE_LATENCY = Duration.ofSeconds(2);
     private static final Duration FEED_INTERVAL = Duration.ofMillis(100);
 
@@ -48,13 +46,11 @@ class BulkFeedDelayTest extends BulkScenario {
     }
 
     @Test
-    @ExpectedFailure(KNOWN_ISSUE)
     void acknowledgesWriteDuringKeySearch() {
         assertWriteIsAcknowledgedDuringPreparation(false);
     }
 
     @Test
-    @ExpectedFailure(KNOWN_ISSUE)
     void acknowledgesWriteDuringVersionComparison() {
         assertWriteIsAcknowledgedDuringPreparation(true);
     }
@@ -69,6 +65,8 @@ class BulkFeedDelayTest extends BulkScenario {
         while (writes.size() < 1200 && !outcome.isDone()) {
             writes.add(script.commitRows(script.createUpserts(5, 1)));
             simulator.advanceTime(FEED_INTERVAL);
+            int overdueCount = writes.size() - (int) MAX_WRITE_LATENCY.dividedBy(FEED_INTERVAL);
+            assertThat(writes.subList(0, Math.max(0, overdueCount))).allMatch(CompletableFuture::isDone);
         }
 
         assertThat(outcome).isCompleted();

@@ -1,6 +1,5 @@
 package io.mergepool.frontend.statement;
 
-import java.util.concurrent.CompletionException;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -19,6 +18,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -40,9 +40,8 @@ public final class RequestCatalog {
     private final Session session;
     private boolean isReplicaConfirmed;
 
-/** A read of the leader's catalog that has started during this request. */
-private @Nullable CompletableFuture<CatalogView> startedRead;
-
+    /** A read of the leader's catalog that has started during this request. */
+    private @Nullable CompletableFuture<CatalogView> startedRead;
 
     /** The lookups of the latest plan. */
     private @Nullable PlanningCatalog lookups;
@@ -60,21 +59,23 @@ private @Nullable CompletableFuture<CatalogView> startedRead;
     }
 
     private CatalogView getConfirmedView() {
-        CatalogView view = isReplicaConfirmed ? session.warehouse().getUnconfirmedCatalog() : startedRead == null ? session.warehouse().readCatalog() : awaitRead(startedRead);
+        CatalogView view = isReplicaConfirmed
+                ? session.warehouse().getUnconfirmedCatalog()
+                : startedRead == null ? session.warehouse().readCatalog() : awaitRead(startedRead);
         isReplicaConfirmed = true;
         return view;
     }
 
     private CatalogView awaitRead(CompletableFuture<CatalogView> read) {
-startedRead = null;
-try {
-return read.join();
-} catch (CompletionException error) {
-throw GrpcErrors.toMergepoolException(error);
-}
-}
+        startedRead = null;
+        try {
+            return read.join();
+        } catch (CompletionException error) {
+            throw GrpcErrors.toMergepoolException(error);
+        }
+    }
 
-private PlanningCatalog startLookups(boolean requiresVersion) {
+    private PlanningCatalog startLookups(boolean requiresVersion) {
         lookups = new PlanningCatalog(session, session.warehouse().getUnconfirmedCatalog(), requiresVersion);
         areLookupsConfirmed = isReplicaConfirmed;
         return lookups;
@@ -82,8 +83,8 @@ private PlanningCatalog startLookups(boolean requiresVersion) {
 
     /** Applies {@code describer} to a confirmed catalog, for a result that no execution checks. */
     <T> T createDescription(Function<Catalog, T> describer) {
-// The leader answers while the statement is bound.
-startedRead = session.warehouse().startCatalogRead();
+        // The leader answers while the statement is bound.
+        startedRead = session.warehouse().startCatalogRead();
         return runRequest(
                 () -> createPlan(describer, _ -> !requireNonNull(lookups).isUsed()));
     }

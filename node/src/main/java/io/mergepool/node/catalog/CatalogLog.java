@@ -1,6 +1,5 @@
 package io.mergepool.node.catalog;
 
-import java.util.function.IntFunction;
 import io.mergepool.common.ProducerPool;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.CatalogEdit;
@@ -13,6 +12,7 @@ import io.mergepool.shard.ShardHost;
 import io.mergepool.shard.catalog.TenantCatalogs;
 import io.mergepool.shard.ledger.CommitRecords;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 
 /** Reads and edits the tenant catalogs in the group's log, and keeps them in the {@link CatalogSnapshot}. Thread-safe. */
 public final class CatalogLog {
@@ -37,25 +37,30 @@ public final class CatalogLog {
     }
 
     /** Like {@link #refreshStream} for the tenant's home stream. Fails with CORRUPT_DATA if that has lost the tenant. */
-public CompletableFuture<CatalogSnapshot> refreshTenant(String tenantName) {
-return refreshTenant(tenantName, this::refreshStream);
-}
+    public CompletableFuture<CatalogSnapshot> refreshTenant(String tenantName) {
+        return refreshTenant(tenantName, this::refreshStream);
+    }
 
-/**
-* Like {@link #refreshTenant(String)}, for a replica that is probably current. A commit position confirms it too, shares its
-* call with queries, and does not pass through this node's event loop. Only the catalog read waits for a new leader.
-*/
-CompletableFuture<CatalogSnapshot> confirmTenant(String tenantName) {
-return refreshTenant(tenantName, streamIndex -> host.readCommitPosition(streamIndex).thenApply(_ -> catalog.getSnapshot()).exceptionallyCompose(_ -> refreshStream(streamIndex)));
-}
+    /**
+     * Like {@link #refreshTenant(String)}, for a replica that is probably current. A commit position confirms it too, shares its
+     * call with queries, and does not pass through this node's event loop. Only the catalog read waits for a new leader.
+     */
+    CompletableFuture<CatalogSnapshot> confirmTenant(String tenantName) {
+        return refreshTenant(
+                tenantName,
+                streamIndex -> host.readCommitPosition(streamIndex)
+                        .thenApply(_ -> catalog.getSnapshot())
+                        .exceptionallyCompose(_ -> refreshStream(streamIndex)));
+    }
 
-private CompletableFuture<CatalogSnapshot> refreshTenant(String tenantName, IntFunction<CompletableFuture<CatalogSnapshot>> streamReader) {
-CatalogSnapshot previous = catalog.getSnapshot();
-return streamReader.apply(previous.getHomeStream(tenantName)).thenApply(current -> {
-previous.findTenant(tenantName).ifPresent(mismatches::checkTenantIsInLog);
-return current;
-});
-}
+    private CompletableFuture<CatalogSnapshot> refreshTenant(
+            String tenantName, IntFunction<CompletableFuture<CatalogSnapshot>> streamReader) {
+        CatalogSnapshot previous = catalog.getSnapshot();
+        return streamReader.apply(previous.getHomeStream(tenantName)).thenApply(current -> {
+            previous.findTenant(tenantName).ifPresent(mismatches::checkTenantIsInLog);
+            return current;
+        });
+    }
 
     /** Blocks for {@link #refreshTenant}. */
     public CatalogSnapshot readTenant(String tenantName) {

@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Applies the commit record of a bulk commit to a shard, and passes all earlier entries on. One manifest swap makes the files live,
- * and the shard is then opened again, which resolves their visibility. The next epoch replays the later entries. Event loop only.
+ * and the shard is then opened again, which resolves their visibility. The next epoch replays the later entries, and
+ * the earlier ones that are not flushed; see {@code BulkOverlap}. Event loop only.
  */
 public final class BulkApplier implements ShardLog.Subscriber {
     private static final Logger LOGGER = LoggerFactory.getLogger(BulkApplier.class);
@@ -56,15 +57,16 @@ public final class BulkApplier implements ShardLog.Subscriber {
         }
         // A BULK entry is alone in its slot.
         BulkStep step = batches.getFirst().getBulk();
-        if (step.hasCommittedBeginSlot()) {
+        if (step.hasCommittedBeginSlot() && !BulkManifests.hasOverlap(shard.getManifest(), position.firstSlot())) {
             commitSlot = position.firstSlot();
             shard.getBulkPreparer().handleCommitRecord();
-            // After a grant, neither the flush nor the comparison of versions has anything to do. Format version 4 had
-            // no grants.
-            applier.runAfterDeliveries(() -> context.handleResult(
-                    shard.getFlusher().flushAll(),
-                    _ -> shard.getManifestWriter()
-                            .runAfterEdits(() -> applyCommit(step.getCommittedBeginSlot(), position.endSlot()))));
+            applier.runAfterDeliveries(() -> {
+                if (!release.isDone()) {
+                    shard.getFlusher().cancelFlushes();
+                    shard.getManifestWriter()
+                            .runAfterEdits(() -> applyCommit(step.getCommittedBeginSlot(), position.endSlot()));
+                }
+            });
             return;
         }
         if (step.hasBegin()) {
@@ -85,11 +87,14 @@ public final class BulkApplier implements ShardLog.Subscriber {
                     "Object %s lacks the committed rows of begin_slot=%d"
                             .formatted(BucketLayout.getManifestKey(shard.getId()), beginSlot)));
         } else if (BulkManifests.hasUncomparedRows(shard.getManifest())) {
+            // The shard was flushed after its grant, as for a new column, or the record is of format version 4.
             Runnable repeat = () -> applyCommit(beginSlot, nextSlot);
             context.handleResult(
                     HiddenVersionWriter.storeRepeatedFiles(context, shard, () -> !release.isDone()),
                     _ -> repeat.run(),
                     error -> handleReadError(error, repeat));
+        } else if (applier.findOldestUnflushedSlot() != Long.MAX_VALUE) {
+            shard.getBulkPreparer().commitFiles(manifest -> BulkManifests.commitWithOverlap(manifest, commitSlot));
         } else {
             shard.getBulkPreparer()
                     .commitFiles(manifest ->

@@ -57,7 +57,7 @@ public final class BulkCommit implements AutoCloseable {
 
     private static final Backoff POLL_BACKOFF = Backoff.ofMillis(50, 400);
 
-    /** Short enough that the leader keeps delaying the shards' writes, and the owners keep what they have prepared. */
+    /** Short enough that the owners keep what they have prepared. */
     private static final Duration UNPREPARED_RETRY_DELAY = Duration.ofMillis(20);
 
     /** Long enough that the other owners end their preparations, which delay installs. */

@@ -3,9 +3,11 @@ package io.mergepool.shard.bulk;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.mergepool.common.SafetyRule;
+import io.mergepool.protocol.BulkOverlap;
 import io.mergepool.protocol.BulkReservation;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.Manifest;
+import io.mergepool.protocol.SequenceRange;
 import io.mergepool.protocol.StagedRows;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.HostContext;
@@ -136,6 +138,45 @@ public final class BulkManifests {
             }
         }
         return result.build();
+    }
+
+    /** Like {@link #commitReservation}, for a manifest that lacks entries before the record in {@code commitSlot}. */
+    static Manifest commitWithOverlap(Manifest manifest, long commitSlot) {
+        Manifest committed = commitReservation(manifest);
+        BulkOverlap.Builder overlap = BulkOverlap.newBuilder()
+                .setBeginSlot(manifest.getBulk().getBeginSlot())
+                .setCommitSlot(commitSlot);
+        StagedRows rows = manifest.getBulk().getRows();
+        if (rows.getIsBlind() && manifest.getSchema().hasVersioning()) {
+            overlap.addLaterSequencesBuilder()
+                    .setMinSequence(getFirstReservedSequence(manifest))
+                    .setMaxSequence(getLastReservedSequence(manifest));
+        }
+        // These are the sorted files with their offset, or the repeated ones.
+        if (rows.getIsBlind() && committed.getFlushedSequence() > manifest.getFlushedSequence()) {
+            overlap.addLaterSequencesBuilder()
+                    .setMinSequence(manifest.getFlushedSequence() + 1)
+                    .setMaxSequence(committed.getFlushedSequence());
+        }
+        // The unflushed rows get new sequences, which may end below a requested one.
+        return committed.toBuilder()
+                .setBulkOverlap(overlap)
+                .setFullMergeTargetSequence(
+                        Math.min(committed.getFullMergeTargetSequence(), committed.getFlushedSequence()))
+                .build();
+    }
+
+    /** Returns whether the files of the record in {@code commitSlot} are live already. */
+    static boolean hasOverlap(Manifest manifest, long commitSlot) {
+        return manifest.hasBulkOverlap() && manifest.getBulkOverlap().getCommitSlot() == commitSlot;
+    }
+
+    /** Returns the first sequence of a tombstone that a replay may need to leave out an earlier row, or Long.MAX_VALUE. */
+    public static long getFirstOverlapSequence(Manifest manifest) {
+        return manifest.getBulkOverlap().getLaterSequencesList().stream()
+                .mapToLong(SequenceRange::getMinSequence)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** Makes the sorted files live, with the sequences after flushed_sequence. */

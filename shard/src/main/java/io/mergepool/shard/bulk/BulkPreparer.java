@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>It reserves the sorted runs and the metadata of the new files.
- *   <li>It flushes the shard, to which the leader adds no rows meanwhile.
+ *   <li>It flushes the shard once. Later rows stay in memory and in the log, so they make no step invalid.
  *   <li>It stores the files of the {@link HiddenVersionWriter}, and reserves those too.
  *   <li>It opens the next epoch's table, while queries still read this one.
  * </ol>
@@ -39,6 +39,7 @@ public final class BulkPreparer {
     private static final class Preparation {
         boolean isCommitted;
         boolean isReopening;
+        boolean hasSuspendedFlushes;
         long reservedVersion = -1;
         List<FileMetadata> prefetchedFiles = List.of();
 
@@ -63,6 +64,11 @@ public final class BulkPreparer {
         this.files = shard.getBacklog().createFileReservation();
     }
 
+    /** Returns whether further rows leave the preparation as it is. */
+    public boolean hasSuspendedFlushes() {
+        return preparation != null && preparation.hasSuspendedFlushes;
+    }
+
     /** What is prepared remains until {@link #removeDemand}. */
     public void addDemand() {
         demandCount++;
@@ -77,7 +83,7 @@ public final class BulkPreparer {
     /**
      * Returns whether the commit record of {@code beginSlot} is granted. Throws a MergepoolException if it is refused.
      *
-     * @param preparers of all shards of this node that the record has. They have received every entry that precedes it
+     * @param preparers of all shards of this node that the record has
      */
     public static boolean prepareCommit(List<BulkPreparer> preparers, long beginSlot) {
         if (!preparers.stream().allMatch(preparer -> preparer.hasSortedFiles(beginSlot))) {
@@ -170,12 +176,18 @@ public final class BulkPreparer {
         if (isStepRunning) {
             return false;
         }
-        if (shard.getApplier().findOldestUnflushedSlot() != Long.MAX_VALUE) {
+        if (!current.hasSuspendedFlushes) {
+            current.hasSuspendedFlushes = true;
             CompletableFuture<Void> flush = new CompletableFuture<>();
             shard.getApplier()
-                    .runAfterDeliveries(
-                            () -> HostContext.forwardOutcome(shard.getFlusher().flushAll(), flush));
+                    .runAfterDeliveries(() -> HostContext.forwardOutcome(
+                            current.equals(preparation)
+                                    ? shard.getFlusher().suspendFlushes()
+                                    : CompletableFuture.completedFuture(null),
+                            flush));
             runStep(current, flush);
+        } else if (shard.getFlusher().isFlushing()) {
+            return false;
         } else if (BulkManifests.hasUncomparedRows(shard.getManifest())) {
             if (mayWaitForMemory && !HiddenVersionWriter.hasFreeMemory(context)) {
                 return false;
@@ -254,8 +266,12 @@ public final class BulkPreparer {
         }
     }
 
+    /** The leader may still use a grant, and a flush would make the next owner compare versions again after the record. */
     public void handleRelease() {
         if (preparation != null && !preparation.isReopening) {
+            if (preparation.hasSuspendedFlushes && shard.getSchema().versioning() != null) {
+                shard.getFlusher().cancelFlushes();
+            }
             endPreparation();
         }
     }
@@ -265,6 +281,7 @@ public final class BulkPreparer {
             preparation.prefetchEnd.complete(null);
             preparation = null;
             files.releaseFiles();
+            shard.getFlusher().resumeFlushes();
         }
     }
 }

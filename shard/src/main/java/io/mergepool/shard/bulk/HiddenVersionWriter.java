@@ -35,6 +35,9 @@ final class HiddenVersionWriter {
     /** The decoded size of a file's rows. */
     private static final long TARGET_FILE_BYTES = 8L << 20;
 
+    /** Covers the writer's buffers for a file of few rows. */
+    private static final long MIN_RESERVED_FILE_BYTES = 256L << 10;
+
     /** The rows as they were read, as one batch, in the writer's buffers, as pages and as the file. */
     private static final int FILE_COPY_COUNT = 5;
 
@@ -49,6 +52,7 @@ final class HiddenVersionWriter {
     private final TableSchema schema;
     private final BooleanSupplier isNeeded;
     private final MemoryReservation memory;
+    private final long fileBufferBytes;
     private final Deque<FileMetadata> unsearchedFiles;
     private final List<FileMetadata> outputs = new ArrayList<>();
     private @Nullable HiddenVersionFinder finder;
@@ -60,7 +64,12 @@ final class HiddenVersionWriter {
         this.isNeeded = isNeeded;
         this.memory = context.environment.memory().createReservation(manifest.getTenantName(), MemoryUse.LOG);
         this.unsearchedFiles = new ArrayDeque<>(manifest.getBulk().getSortedFilesList());
-        memory.setBytes(FILE_COPY_COUNT * TARGET_FILE_BYTES);
+        // The copies are at most all sorted rows. A file from before format version 5 does not state their size.
+        long sortedBytes = unsearchedFiles.stream()
+                .mapToLong(file -> file.getLogicalBytes() > 0 ? file.getLogicalBytes() : TARGET_FILE_BYTES)
+                .sum();
+        this.fileBufferBytes = FILE_COPY_COUNT * Math.clamp(sortedBytes, MIN_RESERVED_FILE_BYTES, TARGET_FILE_BYTES);
+        memory.setBytes(fileBufferBytes);
     }
 
     static boolean hasFreeMemory(HostContext context) {
@@ -157,7 +166,7 @@ final class HiddenVersionWriter {
             metadataBytes += fileBytes;
         }
         // The finder has a second bitmap of each file.
-        memory.setBytes(metadataBytes + KeyRanges.sumRows(files) / Byte.SIZE + FILE_COPY_COUNT * TARGET_FILE_BYTES);
+        memory.setBytes(metadataBytes + KeyRanges.sumRows(files) / Byte.SIZE + fileBufferBytes);
         finder = new HiddenVersionFinder(
                 schema,
                 manifest.getBulk().getRows().getIsBlind() && SafetyRule.BLIND_BULK_ROWS_WIN_EQUAL_VERSIONS.isEnforced(),

@@ -28,6 +28,9 @@ public final class TombstoneRetention {
                 manifest.getSchema().hasVersioning() ? manifest.getExpiredSequence() + 1 : Long.MAX_VALUE,
                 SafetyRule.RESERVATION_RETAINS_LATER_TOMBSTONES.isEnforced()
                         ? BulkManifests.getFirstReservedSequence(manifest)
+                        : Long.MAX_VALUE,
+                SafetyRule.BULK_OVERLAP_RETAINS_TOMBSTONES.isEnforced()
+                        ? BulkManifests.getFirstOverlapSequence(manifest)
                         : Long.MAX_VALUE);
     }
 

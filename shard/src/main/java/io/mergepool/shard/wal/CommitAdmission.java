@@ -207,7 +207,7 @@ final class CommitAdmission implements StatementAdmission.Calls {
         if (batch.rows.hasBulk()) {
             return !batch.isBulkCommit() || batch.hasGrant() || SafetyRule.BULK_COMMIT_NEEDS_GRANTS.isRemoved();
         }
-        return !bulkCommits.delaysWrites(batch.shardId) && (batch.hasGrant() || claim.tryAddBatch(shard, batch.rows));
+        return batch.hasGrant() || claim.tryAddBatch(shard, batch.rows);
     }
 
     /** Returns false if {@code commit} waits for the index, or is answered by it. */

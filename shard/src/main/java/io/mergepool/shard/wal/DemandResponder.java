@@ -134,13 +134,11 @@ final class DemandResponder {
                 }
                 if (shardDemand.hasBulk()) {
                     preparers.add(headroom.getBulkPreparer());
-                    hasAllRows &= shard.getNextSlot() >= shardDemand.getBulk().getEndSlot();
-                    if (shard.getNextSlot()
-                            < Math.min(committedEndSlot, shardDemand.getBulk().getEndSlot())) {
-                        fetchRequester.accept(shard);
-                    }
-                } else if (shard.getNextSlot() < committedEndSlot) {
-                    // The shard's backlog lacks the rows that it has yet to receive.
+                }
+                if (shard.getNextSlot() < committedEndSlot
+                        && !(shardDemand.hasBulk() && headroom.getBulkPreparer().hasSuspendedFlushes())) {
+                    // The shard's backlog, and the flush of a preparation, would lack the rows that it has yet to
+                    // receive.
                     hasAllRows = false;
                     fetchRequester.accept(shard);
                 }

@@ -105,12 +105,6 @@ final class OpenBulkCommits {
         return findCommittedBegin(commit).filter(this::isPreparing).isPresent();
     }
 
-    /** Returns whether rows for {@code shard} must wait, because they would end the grants of a commit record. */
-    boolean delaysWrites(ShardId shard) {
-        Begin begin = beginsByShard.isEmpty() ? null : beginsByShard.get(shard);
-        return begin != null && isPreparing(begin) && SafetyRule.WAITING_BULK_COMMIT_DELAYS_WRITES.isEnforced();
-    }
-
     private boolean isPreparing(Begin begin) {
         return begin.preparationNanos.isPresent()
                 && !term.hasElapsed(begin.preparationNanos.getAsLong(), PREPARATION_TIMEOUT);

@@ -1,7 +1,6 @@
 package io.mergepool.shard.wal;
 
 import com.google.common.collect.Maps;
-import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.CatalogChange;
 import io.mergepool.protocol.CommitRecord;
 import io.mergepool.protocol.CommitRequest;
@@ -40,20 +39,13 @@ final class PendingCommit {
         /** The attachment whose owner has reserved the rows, or 0. */
         long grantedAttachment;
 
-        /** The end_slot of the last granted BulkDemand. */
-        long grantedEndSlot;
-
         private Batch(ShardId shardId, ShardBatch rows) {
             this.shardId = shardId;
             this.rows = rows;
         }
 
         boolean hasGrant() {
-            return shard != null
-                    && grantedAttachment == shard.attachment
-                    && (!isBulkCommit()
-                            || grantedEndSlot == shard.endSlot
-                            || SafetyRule.BULK_GRANT_COVERS_LAST_ENTRY.isRemoved());
+            return shard != null && grantedAttachment == shard.attachment;
         }
 
         /** Returns whether this is a part of the commit record of a bulk commit. */
@@ -65,9 +57,7 @@ final class PendingCommit {
             ShardDemand.Builder demand =
                     ShardDemand.newBuilder().setShard(shardId).setAttachment(state.attachment);
             if (isBulkCommit()) {
-                demand.getBulkBuilder()
-                        .setBeginSlot(rows.getBulk().getCommittedBeginSlot())
-                        .setEndSlot(state.endSlot);
+                demand.getBulkBuilder().setBeginSlot(rows.getBulk().getCommittedBeginSlot());
             } else {
                 demand.getVolumeBuilder().setRowCount(rows.getRowCount()).setExpandedBytes(rows.getExpandedBytes());
             }
@@ -214,8 +204,6 @@ final class PendingCommit {
             ShardDemand grant = grantsByShard.get(batch.shardId);
             if (grant != null) {
                 batch.grantedAttachment = Math.max(batch.grantedAttachment, grant.getAttachment());
-                batch.grantedEndSlot =
-                        Math.max(batch.grantedEndSlot, grant.getBulk().getEndSlot());
             }
         }
     }

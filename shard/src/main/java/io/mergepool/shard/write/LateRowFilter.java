@@ -8,6 +8,7 @@ import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.PartitionTombstone;
+import io.mergepool.protocol.SequenceRange;
 import io.mergepool.protocol.StatementSnapshot;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.compaction.KeyRanges;
@@ -69,9 +70,11 @@ final class LateRowFilter {
             RowBatch rows,
             long expiredSequence,
             @Nullable StatementSnapshot statementSnapshot,
+            List<SequenceRange> laterSequences,
             @Nullable ShardTable table) {
         VersionFilter filter =
                 new VersionFilter(schema, rows, expiredSequence, statementSnapshot, context.environment.pageCache());
+        filter.setLaterSequences(laterSequences);
         if (table != null) {
             try (ShardSnapshot snapshot = table.acquireSnapshot()) {
                 filter.searchSnapshot(snapshot);

@@ -15,6 +15,7 @@ import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.PartitionTombstone;
 import io.mergepool.protocol.ProducerState;
+import io.mergepool.protocol.SequenceRange;
 import io.mergepool.protocol.StatementSnapshot;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.StoredFileErrors;
@@ -69,6 +70,9 @@ final class RowPublisher {
     /** Serial executor only. The slot of the begin record of the shard's reservation, or NO_BEGIN_SLOT. */
     private long beginSlot;
 
+    /** Serial executor only. Those of the manifest's {@code BulkOverlap}, until its commit record. */
+    private List<SequenceRange> laterSequences;
+
     /** Serial executor only. See {@code Manifest.tombstone_hold_sequence}. */
     private long tombstoneHoldSequence;
     /** Serial executor only. Once set, committed rows still reach the flusher but are no longer published. */
@@ -79,11 +83,20 @@ final class RowPublisher {
         this.shard = shard;
         this.committedSequence = shard.getManifest().getFlushedSequence();
         this.expiredSequence = shard.getManifest().getExpiredSequence();
-        this.beginSlot =
-                shard.getManifest().hasBulk() ? shard.getManifest().getBulk().getBeginSlot() : NO_BEGIN_SLOT;
+        this.beginSlot = findBeginSlot(shard.getManifest());
+        this.laterSequences = SafetyRule.ROWS_BEFORE_BLIND_BULK_COMMIT_LOSE_TIES.isEnforced()
+                ? shard.getManifest().getBulkOverlap().getLaterSequencesList()
+                : List.of();
         this.tombstoneHoldSequence = shard.getManifest().getTombstoneHoldSequence();
         this.schema = TableSchema.fromMessage(shard.getManifest().getSchema());
         this.filter = new LateRowFilter(context, shard.getManifest());
+    }
+
+    private static long findBeginSlot(Manifest manifest) {
+        if (manifest.hasBulkOverlap()) {
+            return manifest.getBulkOverlap().getBeginSlot();
+        }
+        return manifest.hasBulk() ? manifest.getBulk().getBeginSlot() : NO_BEGIN_SLOT;
     }
 
     /** Returns the sequence of the last accepted row. Thread-safe. */
@@ -176,8 +189,16 @@ final class RowPublisher {
                 lastSequences.build());
     }
 
-    /** Applies a begin or abort record, which changes no visible row, and returns the edit with which a flush stores it. */
+    /**
+     * Applies a begin or abort record, or a commit record whose files are live. None changes a visible row. Returns the edit with which
+     * a flush stores it.
+     */
     private UnaryOperator<Manifest> applyBulkStep(BulkStep step, long slot) {
+        if (step.hasCommittedBeginSlot()) {
+            beginSlot = NO_BEGIN_SLOT;
+            laterSequences = List.of();
+            return manifest -> manifest.toBuilder().clearBulkOverlap().build();
+        }
         if (!step.hasBegin()) {
             beginSlot = beginSlot <= step.getAbortedBeginSlot() ? NO_BEGIN_SLOT : beginSlot;
             return manifest -> BulkManifests.removeReservation(manifest, step.getAbortedBeginSlot());
@@ -310,7 +331,7 @@ final class RowPublisher {
         for (EncodedBatch batch : group) {
             publicationBytes += PreparedBatch.estimatePublicationBytes(batch);
         }
-        if (snapshot == null && shard.getSchema().versioning() == null) {
+        if (snapshot == null && laterSequences.isEmpty() && shard.getSchema().versioning() == null) {
             memory.setBytes(table == null ? 0 : publicationBytes);
             group.forEach(batch -> acceptedCounts.add(batch.getRowCount()));
             return publishRows(table, () -> EncodedBatch.decodeAll(group), rowCount, batches);
@@ -318,7 +339,7 @@ final class RowPublisher {
         // The accepted rows are a second copy.
         memory.setBytes(2 * publicationBytes + (long) VersionFilter.BYTES_PER_ROW * rowCount);
         RowBatch rows = EncodedBatch.decodeAll(group);
-        int[] selection = filter.selectAcceptedRows(rows, expiredSequence, snapshot, table);
+        int[] selection = filter.selectAcceptedRows(rows, expiredSequence, snapshot, laterSequences, table);
         countAcceptedRows(group, selection, acceptedCounts);
         if (selection.length == 0) {
             return List.of();

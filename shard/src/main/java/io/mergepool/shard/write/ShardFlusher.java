@@ -2,6 +2,7 @@ package io.mergepool.shard.write;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.DeltaFile;
 import io.mergepool.format.batch.EncodedBatch;
 import io.mergepool.protocol.FileMetadata;
@@ -65,6 +66,11 @@ public final class ShardFlusher {
     private String flushingName = "";
     private long flushStartNanos;
     private boolean isCancelled;
+
+    /** Present while flushes are suspended. It completes once the commits below suspensionSlot are flushed. */
+    private @Nullable CompletableFuture<Void> suspension;
+
+    private long suspensionSlot;
 
     public ShardFlusher(HostContext context, OwnedShard shard, FlushPolicy policy) {
         this.context = context;
@@ -135,7 +141,9 @@ public final class ShardFlusher {
     }
 
     private void updateWaitingFraction() {
-        double fraction = isCancelled ? 0 : shard.getBacklog().computeFraction(waitingRowCount, waitingBytes);
+        double fraction = isCancelled || suspension != null
+                ? 0
+                : shard.getBacklog().computeFraction(waitingRowCount, waitingBytes);
         policy.addWaitingFraction(fraction - waitingFraction);
         waitingFraction = fraction;
     }
@@ -190,9 +198,39 @@ public final class ShardFlusher {
         continueFlushing();
     }
 
-    /** Does nothing while a flush is in progress. */
+    /**
+     * Flushes the commits that wait now. Until {@link #resumeFlushes}, later ones are flushed only for {@link #flushAll} or an edit.
+     * Completes when flushed_sequence has stopped.
+     */
+    public CompletableFuture<Void> suspendFlushes() {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        suspension = result;
+        updateWaitingFraction();
+        suspensionSlot = waitingCommits.isEmpty()
+                ? 0
+                : waitingCommits.getLast().position().endSlot();
+        continueFlushing();
+        return result;
+    }
+
+    public void resumeFlushes() {
+        Optional.ofNullable(suspension).ifPresent(result -> result.complete(null));
+        suspension = null;
+        updateWaitingFraction();
+        continueFlushing();
+    }
+
+    private boolean isSuspended() {
+        return suspension != null
+                && SafetyRule.BULK_PREPARATION_SUSPENDS_FLUSHES.isEnforced()
+                && flushRequests.isEmpty()
+                && waitingEditCount == 0
+                && waitingCommits.getFirst().position().firstSlot() >= suspensionSlot;
+    }
+
+    /** Does nothing while a flush is in progress, or flushes are suspended. */
     public void startFlush() {
-        if (!isCancelled && !isFlushing() && !waitingCommits.isEmpty()) {
+        if (!isCancelled && !isFlushing() && !waitingCommits.isEmpty() && !isSuspended()) {
             flushWaitingCommits();
         }
     }
@@ -417,12 +455,13 @@ public final class ShardFlusher {
     }
 
     private void continueFlushing() {
-        if (!flushRequests.isEmpty() || isFlushDue()) {
+        if (!flushRequests.isEmpty() || suspension != null || isFlushDue()) {
             startFlush();
         }
         if (isCancelled || !isFlushing()) {
             flushRequests.forEach(request -> request.complete(null));
             flushRequests.clear();
+            Optional.ofNullable(suspension).ifPresent(result -> result.complete(null));
         }
     }
 }

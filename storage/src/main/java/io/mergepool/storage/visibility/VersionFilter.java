@@ -13,6 +13,7 @@ import io.mergepool.format.key.PartitionRanges;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.protocol.PartitionTombstone;
+import io.mergepool.protocol.SequenceRange;
 import io.mergepool.protocol.StatementSnapshot;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.file.BaseFile;
@@ -59,6 +60,7 @@ public final class VersionFilter {
     private final long expiredSequence;
     private final ValueReader values;
     private List<PartitionTombstone> unflushedTombstones = List.of();
+    private List<SequenceRange> laterSequences = List.of();
 
     // The latest row found so far, by the first row of its key in the batch. Sequences are 0 if there is none.
     private final long[] versions;
@@ -99,6 +101,11 @@ public final class VersionFilter {
                 : (LongVector) batch.columns().get(columnIndex);
     }
 
+    /** Makes the batch precede the stored rows with {@code sequenceRanges}, and so lose a tie with them. Call it before a search. */
+    public void setLaterSequences(List<SequenceRange> sequenceRanges) {
+        laterSequences = sequenceRanges;
+    }
+
     /** Searches all rows of a shard. Nothing may be published or installed meanwhile. */
     public void searchSnapshot(ShardSnapshot snapshot) {
         for (int start = 0; start < rows.rowCount(); start += GROUP_SIZE) {
@@ -106,7 +113,7 @@ public final class VersionFilter {
         }
         List<SortedRun> runs = snapshot.fileSet.runs;
         for (int runIndex = 0; runIndex < runs.size(); runIndex++) {
-            long maxVersion = statementSnapshot != null
+            long maxVersion = statementSnapshot != null || columnIndex == NO_VERSION_COLUMN
                     ? Long.MAX_VALUE
                     : runs.subList(runIndex, runs.size()).stream()
                             .mapToLong(SortedRun::getMaxVersion)
@@ -114,7 +121,7 @@ public final class VersionFilter {
                             .orElseThrow();
             searchRun(runs.get(runIndex), maxVersion);
         }
-        readFileRows(/* needsSequences= */ statementSnapshot != null);
+        readFileRows(/* needsSequences= */ statementSnapshot != null || !laterSequences.isEmpty());
     }
 
     /** Sets the partition tombstones that the arguments of later calls of {@link #searchFile} and {@link #searchRows} lack. */
@@ -166,10 +173,11 @@ public final class VersionFilter {
     /** Returns the ascending indexes of the rows that are not late. */
     public int[] selectAcceptedRows() {
         IntStream rowIndexes = IntStream.range(0, rows.rowCount());
-        if (statementSnapshot != null) {
+        if (statementSnapshot != null || !laterSequences.isEmpty()) {
             // A separate pass, because acceptRow replaces the stored rows with the batch's own.
             rowIndexes = IntStream.of(rowIndexes
-                    .filter(rowIndex -> !isOverwritten(rowIndex, statementSnapshot))
+                    .filter(rowIndex -> !tiesWithLaterRow(rowIndex)
+                            && (statementSnapshot == null || !isOverwritten(rowIndex, statementSnapshot)))
                     .toArray());
         }
         return (columnIndex == NO_VERSION_COLUMN ? rowIndexes : rowIndexes.filter(this::acceptRow)).toArray();
@@ -182,11 +190,25 @@ public final class VersionFilter {
         if (isDeleted && (snapshot.getHasAllKeys() || !hasVersion[firstRow])) {
             return snapshot.getHasAllKeys() && SafetyRule.ROW_AS_OF_SNAPSHOT_SKIPS_DELETED_KEY.isEnforced();
         }
-        boolean isTie = columnIndex == NO_VERSION_COLUMN
-                || (versions[firstRow] == rowVersions[rowIndex] && tombstones[firstRow] == rows.isTombstone(rowIndex));
-        return isTie
+        return isTie(rowIndex)
                 && sequences[firstRow] > snapshot.getSequence()
                 && SafetyRule.ROW_AS_OF_SNAPSHOT_PRECEDES_LATER_ROWS.isEnforced();
+    }
+
+    private boolean tiesWithLaterRow(int rowIndex) {
+        int firstRow = index.getFirstRow(rowIndex);
+        for (SequenceRange range : laterSequences) {
+            if (range.getMinSequence() <= sequences[firstRow] && sequences[firstRow] <= range.getMaxSequence()) {
+                return isTie(rowIndex);
+            }
+        }
+        return false;
+    }
+
+    private boolean isTie(int rowIndex) {
+        int firstRow = index.getFirstRow(rowIndex);
+        return columnIndex == NO_VERSION_COLUMN
+                || (versions[firstRow] == rowVersions[rowIndex] && tombstones[firstRow] == rows.isTombstone(rowIndex));
     }
 
     private boolean acceptRow(int rowIndex) {
