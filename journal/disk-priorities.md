@@ -2,3 +2,57 @@
 
 **Problem.** At multiplier 13 of `flash-sale-large.json` the disk was 82% busy, with 655 MB/s of writes and 454 of reads. Every 35 to 40 s it slowed down for 10 to 15 s.
 Log PUTs then took 100 to 400 ms, flushes and the uploads of delta merges 400 ms, and nodes refused writes.
+
+## The disk
+
+A C program with direct I/O, on a virtual disk of the same kind. It serves one request at a time, and its speed drifts by a factor of two with the host's load.
+
+| Request | Disk time, ms a MiB | A concurrent write and sync of 4 KiB, mean ms |
+|---|---|---|
+| None | | 0.24 |
+| Write, new or existing blocks | 0.7 to 1.6 | 0.7 to 3.1 |
+| Read | 0.5 to 1.3 | 0.6 to 0.9 |
+| Unlink of 32 MiB, which discards it | 0.2 | 4.3 to 5.9, at most 11 |
+| The same, truncated in steps of 4 MiB | 0.25 | 1.8, at most 2.9 |
+
+So a read costs two thirds of a write, and a log PUT waits at least four times for everything in the queue: to write and sync its body, and then its Raft entry. The old limiter
+let every transfer run once it had waited for 20 ms, so in a slow period nine were in flight, in no order.
+
+**A wrong guess:** that the slow periods are the host's writeback, and follow the number of distinct blocks. At 650 MB/s, overwriting 1 GB, replacing 4 GB and overwriting 14 GB showed no such cycle
+in 50 to 75 s each. Their cause is still unknown.
+
+## Changes
+
+The [trace of a sale](store-bytes.md) was replayed against one server on three cores, with 2.6 times its sizes: about multiplier 13, with burstier merges. Each row is one run of 25 s, in this order. Other programs used the
+disk and the host, but steal was under 0.03 cores. Latencies are mean / p99 in ms, with 20 added. *Late* requests failed, nearly all because they came after the trace's deletion of their file.
+
+| Server | Disk reads, MB/s | Disk busy | Cores | Log PUT | File up to 8 MiB | Read of a larger file | Late |
+|---|---|---|---|---|---|---|---|
+| Priorities and page cache | 1 | 47% | 1.43 | 27 / 67 | 47 / 240 | 26 / 66 | 5 |
+| Before | 373 | 70% | 1.38 | Not recorded | | | 4,151 |
+| Both, and two event loops of each kind: not kept | 1 | 67% | 1.97 | 37 / 142 | 76 / 500 | 30 / 87 | 141 |
+| Priorities alone | 469 | 87% | 1.56 | 44 / 98 | 66 / 213 | 44 / 259 | 1,461 |
+| Before | 274 | 86% | 1.59 | 36 / 114 | 105 / 753 | 271 / 1,301 | 9,927 |
+| Both | 1 | 60% | 1.62 | 30 / 79 | 58 / 228 | 28 / 81 | 135 |
+| Both, and deletion in steps | 0 | 55% | 1.27 | 45 / 685 | 85 / 993 | 25 / 60 | 894 |
+| Both | 0 | 55% | 1.52 | 27 / 62 | 51 / 241 | 27 / 77 | 0 |
+
+- **Priorities** replace two limiters with one queue in which smaller bodies go first. The size is the only signal, so clients send nothing that Amazon S3 would ignore. Alone they cut the small files' tail, but cannot create capacity.
+- **The page cache** was [tried before and reverted](blob-data-path.md#third-pass-uploads-that-queue), in a run that the kernel's writeback of the block caches also stalled. Now each chunk is written back at once, and only the receiving
+  server caches. It gains nothing on a machine without free memory.
+- **Deletion in steps** rests on the first table. Its one replay had a stall of a second, in which the server deleted nothing, while the disk wrote about 2 GB more than in the others.
+- **Lookups without a log entry** took a single server's HEAD from 26.7 / 40 to 21.1 / 24 ms. Several servers still need the entry, which proves that the leader is current.
+
+Three servers on the same cores, with 1.2 times the sizes, one run each: a log PUT took 36 / 90 ms before and 33 / 73 after, and a small file 105 / 899 and 96 / 548.
+
+## Not built
+
+| Option | Reason |
+|---|---|
+| A better eviction order for `--cache-bytes` | Simulated on the trace, the best of six raised the hit rate from 44% to 48%. Even 1,000 MiB reached only 72% |
+| Refusing a hedge before it is stored | Hedges are 0.3% of the written bytes |
+| Less CPU a byte | The server's profile is flat, with 9% in CRC32C, and it uses half of its cores. The client and the cache's writer take about 10% of a node's CPU, much of it in the kernel |
+| Tiers of 8 or 10 runs | Simulated for the sale's three tables, the write amplification falls from 3.14, 3.48 and 2.83 to 2.77, 3.43 and 2.70, or to 2.64, 3.33 and 2.41. But a range has 1 to 5 more runs, which every write and scan probes, and the nodes' cores are the next limit |
+| A dead-row ratio of 0.8 | Simulated: 13% fewer merged rows, and up to 11% more space, of which the sale has none to spare |
+
+A kernel also writes back a file whose first dirty page is older than `vm.dirty_expire_centisecs`. That is 30 s by default and was 600 s on these machines, so a block cache that shares a blob server's disk may stall it more often than measured here.

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /** Passes I/O to real files, and records which file contents and directory entries were synced. */
@@ -29,6 +30,9 @@ public final class FakeDisk implements BodyFiles.FileOpener {
 
     /** Runs before each sync. */
     public volatile Runnable syncListener = () -> {};
+
+    /** Receives the new size before each truncation. */
+    public volatile LongConsumer truncationListener = _ -> {};
 
     /** Runs before each write. */
     public volatile Runnable writeListener = () -> {};
@@ -127,8 +131,10 @@ public final class FakeDisk implements BodyFiles.FileOpener {
         }
 
         @Override
-        public FileChannel truncate(long size) {
-            throw new UnsupportedOperationException();
+        public FileChannel truncate(long size) throws IOException {
+            truncationListener.accept(size);
+            delegate.truncate(size);
+            return this;
         }
 
         @Override

@@ -50,6 +50,9 @@ public final class BodyFiles {
     private static final long MAX_RELEASED_BYTES = 1L << 30;
     private static final long MAX_RESERVE_BYTES = 128L << 20;
     private static final long MAX_UNUSED_BYTES_PER_FILE = 1L << 20;
+    /** Discarding this much takes a disk about as long as writing one chunk. */
+    private static final long DELETION_STEP_BYTES = 4L << 20;
+
     private static final Duration REUSE_TIMEOUT = Duration.ofSeconds(30);
     private static final Pattern FILE_NAME = Pattern.compile("[0-9]{1,18}");
     private static final OpenOption DIRECT_IO = DirectIo.OPEN_OPTION;
@@ -265,6 +268,21 @@ public final class BodyFiles {
     /** Deletes the released files that are older than {@code minAge} or exceed a limit. */
     void deleteReleasedFiles(Duration minAge) {
         for (BodyFile file = pollExpiredFile(minAge); file != null; file = pollExpiredFile(minAge)) {
+            unlinkFileInSteps(file);
+        }
+    }
+
+    /**
+     * A file system that discards freed blocks would send one request for the whole file, behind which the syncs of log slots wait.
+     * The name goes first, because a start keeps a file whose record is cut off.
+     */
+    private void unlinkFileInSteps(BodyFile file) {
+        try (FileChannel channel = opener.openChannel(getPath(file), Set.of(StandardOpenOption.WRITE))) {
+            Files.delete(getPath(file));
+            for (long length = file.lengthBytes() - DELETION_STEP_BYTES; length > 0; length -= DELETION_STEP_BYTES) {
+                channel.truncate(length);
+            }
+        } catch (IOException _) {
             unlinkFile(file);
         }
     }

@@ -333,6 +333,19 @@ public final class BodyStoreTest {
     }
 
     @Test
+    void freesLargeFileInStepsAfterRemovingItsName() throws IOException {
+        List<Long> sizesAfterUnlink = new ArrayList<>();
+        disk.truncationListener = size -> sizesAfterUnlink.add(Files.exists(directory.resolve("0")) ? -1 : size);
+        int sizeBytes = (13 << 20) - BodyHeader.LENGTH;
+        try (BodyStore store = openStore()) {
+            startWrite(store, sizeBytes, sizeBytes, false).join();
+            store.releaseBody(createId(sizeBytes));
+        }
+
+        assertThat(sizesAfterUnlink).containsExactly(9L << 20, 5L << 20, 1L << 20);
+    }
+
+    @Test
     void compactionFreesSparseSegment() throws IOException {
         try (BodyStore store = openStore()) {
             createSparseSegment(store);
