@@ -43,7 +43,7 @@ disk and the host, but steal was under 0.03 cores. Latencies are mean / p99 in m
 - **Deletion in steps** rests on the first table. Its one replay had a stall of a second, in which the server deleted nothing, while the disk wrote about 2 GB more than in the others.
 - **Lookups without a log entry** took a single server's HEAD from 26.7 / 40 to 21.1 / 24 ms. Several servers still need the entry, which proves that the leader is current.
 
-Three servers on the same cores, with 1.2 times the sizes, one run each: a log PUT took 36 / 90 ms before and 33 / 73 after, and a small file 105 / 899 and 96 / 548.
+Three servers on the same cores, with 1.2 times the sizes, one run each: a log PUT took 36 / 90 ms before and 33 / 73 after, and a small file 105 / 899 and 96 / 548. They used 2.37 and 2.27 cores.
 
 ## Not built
 
