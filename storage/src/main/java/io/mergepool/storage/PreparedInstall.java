@@ -44,6 +44,11 @@ public final class PreparedInstall implements AutoCloseable {
     final SequenceRanges inputSequences;
     final List<BaseFile> outputFiles;
     final List<SortedRun> outputRuns;
+    /**
+     * The writes up to this sequence must be searched before the commit. A later write cannot supersede a row of a delta input by
+     * a search, because its publication has found that row in memory. So it waits for a larger search, unless a base file is replaced.
+     */
+    final long lastSearchedSequence;
 
     private final AtomicBoolean isFinished = new AtomicBoolean();
     private final long snapshotSequence;
@@ -54,8 +59,12 @@ public final class PreparedInstall implements AutoCloseable {
     PreparedInstall(ShardSnapshot snapshot, List<FileMetadata> inputs, List<BaseFile> outputFiles) {
         this.changeLogPosition = snapshot.getChangeLogPosition();
         this.snapshotSequence = snapshot.getLastSequence();
+        this.lastSearchedSequence = inputs.stream()
+                .mapToLong(file -> file.getKind() == FileKind.DELTA ? file.getMaxSequence() : Long.MAX_VALUE)
+                .max()
+                .orElse(Long.MAX_VALUE);
         // Deferred writes read their keys from the memtable, from which this install may remove them.
-        snapshot.resolveReadablePages(inputs);
+        snapshot.resolveReadablePages(inputs, lastSearchedSequence);
         Set<String> baseInputNames = inputs.stream()
                 .filter(file -> file.getKind() != FileKind.DELTA)
                 .map(FileMetadata::getName)

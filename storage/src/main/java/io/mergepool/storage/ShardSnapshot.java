@@ -149,11 +149,14 @@ public final class ShardSnapshot implements AutoCloseable {
         resolver.resolveFiles(fileSet.files, lastSequence, stepListener);
     }
 
-    /** Like {@link #resolveVisibility}, but gives up the damaged pages of files other than {@code requiredFiles}. */
-    void resolveReadablePages(List<FileMetadata> requiredFiles) {
+    /**
+     * Like {@link #resolveVisibility}, but gives up the damaged pages of files other than {@code requiredFiles}, and may leave the
+     * writes after {@code lastSearchedSequence} unsearched.
+     */
+    void resolveReadablePages(List<FileMetadata> requiredFiles, long lastSearchedSequence) {
         // An install is no reason for smaller searches.
         isScanRecorded = true;
-        searchWrites();
+        searchWrites(lastSearchedSequence);
         Set<String> requiredNames =
                 requiredFiles.stream().map(FileMetadata::getName).collect(Collectors.toSet());
         for (BaseFile file : fileSet.files) {
@@ -166,7 +169,11 @@ public final class ShardSnapshot implements AutoCloseable {
 
     /** Searches the keys of the snapshot's writes in the local key indexes.  */
     public void searchWrites() {
-        unsearchedWrites.searchWrites(lastSequence);
+        searchWrites(lastSequence);
+    }
+
+    void searchWrites(long maxSequence) {
+        unsearchedWrites.searchWrites(Math.min(lastSequence, maxSequence));
     }
 
     /** See {@link HiddenRowLog#readLocations}. */

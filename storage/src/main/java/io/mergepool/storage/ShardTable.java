@@ -282,7 +282,7 @@ public final class ShardTable implements AutoCloseable {
 
     private void applyNewWrites(PreparedInstall install) {
         try (ShardSnapshot latest = acquireSnapshot()) {
-            latest.searchWrites();
+            latest.searchWrites(install.lastSearchedSequence);
         }
         install.applyChanges();
     }
@@ -329,7 +329,9 @@ public final class ShardTable implements AutoCloseable {
         }
         files.addAll(install.outputFiles);
         SequenceRanges memorySequences = current.memoryRows().sequences.removeRanges(install.inputSequences);
-        state.visibility().unsearchedWrites().searchWrites(current.memoryRows().lastSequence);
+        state.visibility()
+                .unsearchedWrites()
+                .searchWrites(Math.min(install.lastSearchedSequence, current.memoryRows().lastSequence));
         state.visibility().resolver().resolveFiles(install.inputFiles, Long.MAX_VALUE, () -> {});
         install.applyChanges();
         Memtable memoryRows = install.inputSequences.getRangeCount() == 0
@@ -344,6 +346,7 @@ public final class ShardTable implements AutoCloseable {
             history.replaceLatestState(state);
         }
         memoryRows.hashIndex.removeOtherRows(memoryRows);
+        state.visibility().unsearchedWrites().replaceMemtable(memoryRows);
         pins.unpinFiles(current.fileSet());
     }
 

@@ -85,6 +85,27 @@ final class ShardTableTest {
     }
 
     @Test
+    void deltaMergeLeavesLaterWritesUnsearched() {
+        shard.writeDeltaFile(IntStream.of(1, 2, 3, 4), false);
+        compactShard();
+        FileMetadata olderDelta = shard.writeDeltaFile(IntStream.of(1), true);
+        FileMetadata newerDelta = shard.writeDeltaFile(IntStream.of(1, 2), false);
+        ModelShard.Merge merge = shard.mergeFiles(List.of(newerDelta), _ -> true);
+        PreparedInstall install = shard.table.prepareInstall(merge.inputs(), merge.outputs());
+        shard.writeDeltaFile(IntStream.of(2, 3), true);
+        try (ShardSnapshot earlier = shard.table.acquireSnapshot()) {
+            shard.table.catchUpInstall(install);
+            shard.commitMerge(merge, install);
+            shard.installMerge(shard.mergeFiles(List.of(olderDelta), _ -> true));
+            shard.writeDeltaFile(IntStream.of(4), true);
+
+            assertThat(shard.table.getUnsearchedWriteCount()).isEqualTo(2);
+            assertThat(shard.table.verifyVisibility()).isEqualTo(1);
+            assertThat(earlier.getLiveRowCount()).isEqualTo(2);
+        }
+    }
+
+    @Test
     void rejectsOutputsThatLoseALiveRow() {
         shard.writeDeltaFile(IntStream.range(0, 10), false);
         ModelShard.Merge merge = shard.mergeFiles(shard.liveFiles, version -> version.sequence() != 4);

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * The published writes of a shard that may supersede a base file row, and whose keys have not been searched yet. They are
  * searched thousands at a time and in key order, so that they share index pages. Thread-safe.
  *
- * <p>An install searches them all before it changes the shard's files.
+ * <p>They are newer than every row of the files that they are searched in. An install first searches those among its inputs,
+ * and all of them if it removes a base file.
  */
 public final class UnsearchedWrites {
     // One search covers at most this range of sequences and these bytes of keys, which bounds its memory.
@@ -61,6 +62,11 @@ public final class UnsearchedWrites {
         memtable = rows;
         runs = olderRuns;
         minSequence = sequences[startIndex];
+    }
+
+    /** Releases the rows that an install has removed. {@code rows} has all unsearched writes. */
+    public synchronized void replaceMemtable(Memtable rows) {
+        memtable = count == 0 ? null : rows;
     }
 
     private void resizeArray(int length) {
