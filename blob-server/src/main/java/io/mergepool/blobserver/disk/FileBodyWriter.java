@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a replica into a file of its own. The writes run in order on the executor. */
 final class FileBodyWriter implements BodyWriter {
+    /** A data file has at most this much in the disk's queue, where each of a log PUT's four requests waits behind it. */
+    private static final int MAX_BULK_PIECE_BYTES = 256 << 10;
+
     private final long sizeBytes;
     private final BodyFiles files;
     private final Executor executor;
@@ -89,18 +92,26 @@ final class FileBodyWriter implements BodyWriter {
                 unwrittenBytes = BodyHeader.computeRecordBytes(sizeBytes);
                 channel = files.openForWriting(file, usesPageCache);
             }
-            long position = BodyHeader.LENGTH + offset;
-            writePages(Chunks.getPages(chunk), position);
+            writePieces(Chunks.getPages(chunk), BodyHeader.LENGTH + offset);
             if (offset + chunk.readableBytes() == sizeBytes) {
                 completeFile(expectedChecksum);
-            } else if (usesPageCache) {
-                // The final sync would otherwise put the whole body into the disk's queue at once.
-                FileWriteback.writeRanges(
-                        files.getPath(requireNonNull(file)),
-                        List.of(Range.closedOpen(position, position + chunk.readableBytes())));
             }
         } catch (IOException error) {
             throw BodyFiles.convertWriteError(error);
+        }
+    }
+
+    private void writePieces(ByteBuffer pages, long position) throws IOException {
+        int maxLength = transferClass.isLatencyCritical() ? pages.limit() : MAX_BULK_PIECE_BYTES;
+        for (int start = 0; start < pages.limit(); start += maxLength) {
+            int length = Math.min(maxLength, pages.limit() - start);
+            writePages(pages.slice(start, length), position + start);
+            if (usesPageCache) {
+                // The final sync would otherwise put the whole body into the disk's queue at once.
+                FileWriteback.writeRanges(
+                        files.getPath(requireNonNull(file)),
+                        List.of(Range.closedOpen(position + start, position + start + length)));
+            }
         }
     }
 

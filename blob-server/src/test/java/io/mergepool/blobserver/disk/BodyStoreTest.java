@@ -29,12 +29,14 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Durability, recovery and space use of the body store. A body's size is also its id and determines its bytes. */
@@ -343,6 +345,19 @@ public final class BodyStoreTest {
         }
 
         assertThat(sizesAfterUnlink).containsExactly(9L << 20, 5L << 20, 1L << 20);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 6", "true, 3"})
+    void writesOnlyDataFilesInPieces(boolean isLatencyCritical, int expectedWriteCount) throws IOException {
+        AtomicInteger writeCount = new AtomicInteger();
+        disk.writeListener = writeCount::incrementAndGet;
+        try (BodyStore store = openStore()) {
+            startWrite(store, 1_100_000, 1_100_000, isLatencyCritical).join();
+
+            assertThat(writeCount).as("with the header").hasValue(expectedWriteCount);
+            assertHasBody(store, 1_100_000);
+        }
     }
 
     @Test

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
  * hundreds of megabytes at once, which stalls the disk's other users. Newer blocks stay in memory, because most are soon replaced. Thread-safe.
  */
 final class PacedWriteback {
-    static final int MAX_BATCH_SLOT_COUNT = 64;
+    static final int MAX_BATCH_SLOT_COUNT = 16;
 
     private final int maxDirtySlotCount;
     private final Consumer<RangeSet<Integer>> slotWriter;

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 final class PacedWritebackTest {
-    private static final int MAX_DIRTY_SLOT_COUNT = 100;
+    private static final int MAX_DIRTY_SLOT_COUNT = 28;
 
     private final List<RangeSet<Integer>> batches = new ArrayList<>();
     private final List<Runnable> tasks = new ArrayList<>();
@@ -37,8 +37,8 @@ final class PacedWritebackTest {
 
         assertThat(batches)
                 .containsExactly(
-                        ImmutableRangeSet.of(Range.closedOpen(10, 74)),
-                        ImmutableRangeSet.unionOf(List.of(Range.closedOpen(0, 10), Range.closedOpen(74, 128))));
+                        ImmutableRangeSet.of(Range.closedOpen(10, 26)),
+                        ImmutableRangeSet.unionOf(List.of(Range.closedOpen(0, 10), Range.closedOpen(26, 32))));
     }
 
     @Test
