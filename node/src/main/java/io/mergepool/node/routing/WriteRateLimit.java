@@ -9,18 +9,22 @@ import java.time.Duration;
 final class WriteRateLimit {
     static final Duration UPDATE_INTERVAL = Duration.ofMillis(200);
 
-    /** A lookup passes through several times as many threads as a probe, and its p99 is about 30 times the probes' mean. */
-    private static final Duration TARGET_DELAY = Duration.ofNanos(1_200_000);
+    /** A lookup passes through several times as many threads as a probe, and its p99 is 20 to 30 times the probes' mean. */
+    private static final Duration TARGET_DELAY = Duration.ofNanos(1_500_000);
 
-    /** The limit starts after this many intervals in a row above START_DELAY_FACTOR, so that a short burst is not delayed. */
-    private static final int START_INTERVAL_COUNT = 15;
+    /**
+     * The limit starts once the delay's excess over START_DELAY_FACTOR times the target adds up to START_EXCESS_SUM times the
+     * target, in consecutive intervals. A short or mild burst is thus not delayed.
+     */
+    private static final double START_DELAY_FACTOR = 1.5;
 
-    private static final double START_DELAY_FACTOR = 2;
+    private static final double START_EXCESS_SUM = 7;
 
     /** The first limit, as a fraction of the mean rate in those intervals. */
-    private static final double START_RATE_FRACTION = 0.85;
+    private static final double START_RATE_FRACTION = 0.75;
 
-    private static final int END_INTERVAL_COUNT = 5;
+    /** The limit neither starts nor ends before its condition has held for this many intervals in a row. */
+    private static final int MIN_TRANSITION_INTERVAL_COUNT = 5;
 
     /** The relative change of the limit in one interval, for each factor of e between the delay and the target. */
     private static final double GAIN = 0.06;
@@ -31,6 +35,7 @@ final class WriteRateLimit {
     private double rate = Double.POSITIVE_INFINITY;
     private int transitionIntervalCount;
     private double transitionRateSum;
+    private double transitionExcessSum;
 
     WriteRateLimit(double minRate) {
         this.minRate = minRate;
@@ -56,17 +61,28 @@ final class WriteRateLimit {
         boolean isTransitionDue = isLimiting()
                 ? delayNanos == 0 || (!hasWaited && delayFactor < 1)
                 : delayFactor > START_DELAY_FACTOR && admittedRate > minRate;
-        transitionIntervalCount = isTransitionDue ? transitionIntervalCount + 1 : 0;
-        transitionRateSum = isTransitionDue ? transitionRateSum + admittedRate : 0;
-        if (transitionIntervalCount == (isLimiting() ? END_INTERVAL_COUNT : START_INTERVAL_COUNT)) {
+        if (isTransitionDue) {
+            transitionIntervalCount++;
+            transitionRateSum += admittedRate;
+            transitionExcessSum += delayFactor - START_DELAY_FACTOR;
+        } else {
+            resetTransition();
+        }
+        if (transitionIntervalCount >= MIN_TRANSITION_INTERVAL_COUNT
+                && (isLimiting() || transitionExcessSum >= START_EXCESS_SUM)) {
             rate = isLimiting()
                     ? Double.POSITIVE_INFINITY
-                    : Math.max(minRate, START_RATE_FRACTION * transitionRateSum / START_INTERVAL_COUNT);
-            transitionIntervalCount = 0;
-            transitionRateSum = 0;
+                    : Math.max(minRate, START_RATE_FRACTION * transitionRateSum / transitionIntervalCount);
+            resetTransition();
         }
         if (hasWaited || delayFactor > 1) {
             rate = Math.max(minRate, rate * (1 - Math.clamp(GAIN * Math.log(delayFactor), -MAX_CHANGE, MAX_CHANGE)));
         }
+    }
+
+    private void resetTransition() {
+        transitionIntervalCount = 0;
+        transitionRateSum = 0;
+        transitionExcessSum = 0;
     }
 }

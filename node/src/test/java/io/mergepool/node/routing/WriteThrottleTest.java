@@ -97,10 +97,25 @@ final class WriteThrottleTest {
 
         runSeconds(10);
 
-        assertThat(computeDelayMillis()).isLessThan(2);
+        assertThat(computeDelayMillis()).isLessThan(3);
         assertThat(heavyWriter.admittedRowCount)
                 .isBetween(7L * CAPACITY_ROWS_PER_SECOND, 10L * CAPACITY_ROWS_PER_SECOND);
         assertThat(heavyWriter.refusedCount).isPositive();
+    }
+
+    @Test
+    void startsLimitSoonerAtHigherDelay() {
+        heavyWriter.rowsPerSecond = 0.4 * CAPACITY_ROWS_PER_SECOND;
+        otherUtilization = 0.545;
+        runSeconds(2.5);
+        assertThat(heavyWriter.delayedCount).isZero();
+        otherUtilization = 0;
+        runSeconds(1);
+        otherUtilization = 1;
+
+        runSeconds(1.5);
+
+        assertThat(heavyWriter.delayedCount).isPositive();
     }
 
     @Test
@@ -134,7 +149,7 @@ final class WriteThrottleTest {
         assertThat(heavyWriter.waitingCount).isZero();
         heavyWriter.rowsPerSecond = 2 * CAPACITY_ROWS_PER_SECOND;
 
-        runSeconds(2);
+        runSeconds(1);
 
         assertThat(heavyWriter.delayedCount).isZero();
     }
