@@ -6,6 +6,7 @@ import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.JobStatus;
+import io.mergepool.protocol.ReportAttemptRequest;
 import io.mergepool.shard.write.BacklogBound;
 import java.time.Duration;
 import java.util.List;
@@ -16,7 +17,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** One shard's merges of runs, on a node whose delta merges slow down. */
+/** One shard's merges of runs, on a node whose uploads slow down. */
 final class RunMergeThrottleTest {
     private static final int BATCH_ROW_COUNT = 10;
     private static final Duration NORMAL_DURATION = Duration.ofMillis(300);
@@ -27,6 +28,7 @@ final class RunMergeThrottleTest {
 
     @BeforeEach
     void measureBaseline() {
+        script.owner.backgroundDelay = () -> Duration.ZERO;
         for (int index = 0; index < 40 || countRuns(BATCH_ROW_COUNT) != 3; index++) {
             mergeBatch(NORMAL_DURATION);
             findRunMerge().ifPresent(this::installJob);
@@ -57,10 +59,22 @@ final class RunMergeThrottleTest {
 
     private void installJob(JobStatus job) {
         script.beginAttempt(job.getJob().getJobId()).installResult();
-        script.simulator.advanceTime(Duration.ofMillis(200));
+        waitForEnd(job.getJob().getJobId());
     }
 
-    private void mergeBatch(Duration duration) {
+    private void waitForEnd(String jobId) {
+        for (int pollIndex = 0; hasJob(jobId); pollIndex++) {
+            assertThat(pollIndex).isLessThan(1000);
+            script.simulator.advanceTime(Duration.ofMillis(10));
+        }
+    }
+
+    private boolean hasJob(String jobId) {
+        return script.simulator.waitForResult(script.owner.host.readStatus()).getJobsList().stream()
+                .anyMatch(job -> job.getJob().getJobId().equals(jobId));
+    }
+
+    private void mergeBatch(Duration uploadDuration) {
         script.upsertRows(1, LongStream.range(nextId, nextId + BATCH_ROW_COUNT).toArray());
         nextId += BATCH_ROW_COUNT;
         script.simulator.waitForResult(
@@ -68,8 +82,16 @@ final class RunMergeThrottleTest {
         while (findJob(false).isEmpty()) {
             script.simulator.advanceTime(Duration.ofMillis(10));
         }
-        script.simulator.advanceTime(duration);
-        installJob(findJob(false).orElseThrow());
+        ScriptedCluster.Attempt attempt = script.beginAttempt(
+                        findJob(false).orElseThrow().getJob().getJobId())
+                .uploadOutputs();
+        script.simulator.waitForResult(script.owner.jobOwner.reportAttempt(ReportAttemptRequest.newBuilder()
+                .setToken(attempt.grant.getToken())
+                .setOutcome(ReportAttemptRequest.Outcome.COMPLETED)
+                .setCheckpoint(attempt.getResult())
+                .setUploadWaitNanos(uploadDuration.toNanos())
+                .build()));
+        waitForEnd(attempt.getJobId());
     }
 
     private long countRuns(long maxRowCount) {
@@ -95,8 +117,8 @@ final class RunMergeThrottleTest {
         fillTierSlowly();
         assertThat(findRunMerge()).isEmpty();
 
-        while (countRuns(Long.MAX_VALUE) < 13) {
-            mergeBatch(Duration.ZERO);
+        while (countRuns(Long.MAX_VALUE) < 18) {
+            mergeBatch(NORMAL_DURATION);
         }
 
         assertThat(findRunMerge()).isPresent();
@@ -117,7 +139,7 @@ final class RunMergeThrottleTest {
     @Test
     void endsDelayAtRunCountLimit() {
         addBusyShard();
-        while (countRuns(Long.MAX_VALUE) < 13) {
+        while (countRuns(Long.MAX_VALUE) < 19) {
             mergeBatch(SLOW_DURATION);
         }
         assertThat(findRunMerge()).isEmpty();

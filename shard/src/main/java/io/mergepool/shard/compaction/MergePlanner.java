@@ -241,7 +241,7 @@ public final class MergePlanner {
         }
     }
 
-    /** Each further run slows the shard's key searches, so their number ends a delay too. */
+    /** Each further run slows the shard's key searches, so their number ends the delay of a tier too. */
     private boolean isThrottled(MergePolicy.Plan plan) {
         if (!THROTTLED_TRIGGERS.contains(plan.trigger()) || isPlanningAfterEditDue || !jobs.isRunMergeLimitReached()) {
             return false;
@@ -250,7 +250,8 @@ public final class MergePlanner {
         List<FileMetadata> freeFiles = shard.getManifest().getFilesList().stream()
                 .filter(file -> !busyNames.contains(file.getName()))
                 .toList();
-        if (countExtraRuns(freeFiles) > configuration.maxRunCount()) {
+        if (plan.trigger() == MergePolicy.Trigger.SIZE_TIER
+                && countExtraRuns(freeFiles) > configuration.maxRunCount() + configuration.tierRunCount()) {
             return false;
         }
         throttleStartNanos = OptionalLong.of(throttleStartNanos.orElse(context.loop.getNanoTime()));

@@ -3,11 +3,11 @@ package io.mergepool.shard.compaction;
 import java.time.Duration;
 
 /**
- * Limits a busy node's merges of runs while its delta merges take longer than usual. Both kinds share the store, the pool and the
- * node's CPUs, but only delta merges keep writes from being refused. See journal/run-merge-throttle.md.
+ * Limits a busy node's merges of runs while the store's writes take longer than usual. Those merges write about as many bytes as the
+ * log, the flushes and the delta merges, and only they can wait. See journal/run-merge-throttle.md.
  */
 final class RunMergeThrottle {
-    /** Below this fraction of the admission limit, the backlog has room for any slowdown that a delay of merges could end. */
+    /** A node whose backlog is below this fraction of the admission limit writes too little to slow the store. */
     private static final double MIN_BACKLOG_FRACTION = 0.25;
 
     private static final int RECENT_SAMPLE_COUNT = 8;
@@ -17,9 +17,9 @@ final class RunMergeThrottle {
     private static final Duration BASELINE_GROWTH_DURATION = Duration.ofMinutes(5);
 
     /** Indexed by the number of unfinished merges of runs: the multiple of the baseline from which no further one starts. */
-    private static final double[] MAX_SLOWDOWNS = {1.45, 1.3, 1.15};
+    private static final double[] MAX_SLOWDOWNS = {1.3, 1.2, 1.1};
 
-    /** Limits the weight of one job, such as one whose executor was lost. */
+    /** Limits the weight of one job, such as one with a large output. */
     private static final double MAX_SAMPLE_SLOWDOWN = 3;
 
     private int sampleCount;
@@ -30,7 +30,7 @@ final class RunMergeThrottle {
 
     private long lastSampleNanos;
 
-    /** @param latencyNanos the time from the job's creation to its install */
+    /** @param latencyNanos the time for which the job has waited for its uploads and its manifest swap */
     void recordDeltaMerge(long latencyNanos, long nowNanos) {
         double sampleNanos = Math.min((double) latencyNanos, MAX_SAMPLE_SLOWDOWN * baselineNanos);
         sampleCount = Math.min(sampleCount + 1, BASELINE_SAMPLE_COUNT);

@@ -144,9 +144,10 @@ public final class ShardJobs {
     }
 
     void recordInstall(MergeJob job) {
-        if (job.isDeltaMerge()) {
-            long nowNanos = context.loop.getNanoTime();
-            directory.runMergeThrottle.recordDeltaMerge(nowNanos - job.creationNanos, nowNanos);
+        if (job.isDeltaMerge() && shard.isLoaded()) {
+            directory.runMergeThrottle.recordDeltaMerge(
+                    job.times.uploadWaitNanos + job.times.swapEndNanos - job.times.prepareEndNanos,
+                    context.loop.getNanoTime());
         }
     }
 
