@@ -29,5 +29,5 @@ A probe has at most 1 MiB. An owner that stores 1 MiB within 2 s, but no larger 
 
 | Case, on real processes | Before | After |
 |---|---|---|
-| The leader's uploads get 16 KiB/s: longest time without an answered write | 58.7 s, the whole fault | 4.2 s |
-| A node with such uploads is drained: longest time without an answered query | 47.3 s, the whole test | 3.6 s |
+| The leader's uploads get 16 KiB/s: longest time without an answered write | 58.7 s, the whole fault | 4.2, 4.1, 4.3 and 4.1 s |
+| A node with such uploads is drained: longest time without an answered query | 47.3 s, the whole test | 3.6, 3.3, 3.3 and 3.3 s |

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first node leads the stream and owns its only shard. Leases and other small objects are never slow. Times are virtual. */
 class SlowUploadTest {
@@ -169,6 +170,25 @@ class SlowUploadTest {
 
         script.acquireOnNewNode("fourth");
         assertOwnerHasAllRows();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ownerRecoversWithoutProbesOfPeers(boolean arePeersKilled) {
+        simulator.waitForResult(commitLargeBatch());
+        delayUploads("first", Duration.ofSeconds(20));
+        script.waitUntil(() -> first.getStatus().getHasSlowUploads());
+
+        for (SimulatedNode peer : List.of(second, third)) {
+            if (arePeersKilled) {
+                peer.process.kill();
+            } else {
+                delayUploads("first", Duration.ZERO);
+                script.cluster.network.blockLink("first", peer.process.getName());
+            }
+        }
+
+        script.waitUntil(() -> !first.getStatus().getHasSlowUploads());
     }
 
     @DetectsRemoval(SafetyRule.OWNER_WITH_OVERDUE_WRITE_REPORTS_SLOW_UPLOADS)

@@ -41,6 +41,8 @@ final class LeaseWitnesses {
     private static final int MAX_IN_FLIGHT_COUNT = 8;
     /** In leader timeouts. */
     private static final double SEARCH_INTERVAL = 2;
+    /** The first call to a node opens a connection. */
+    private static final int CANDIDATES_PER_SEARCH = 4;
 
     private final LeaderTerm term;
     private final TermWitness localWitness;
@@ -52,6 +54,7 @@ final class LeaseWitnesses {
     private @Nullable List<LogPeer> nextWitnesses;
 
     private @Nullable Long lastSearchNanos;
+    private int nextCandidateNumber;
 
     LeaseWitnesses(
             LeaderTerm term, TermWitness localWitness, Supplier<List<NodeMember>> members, Runnable grantListener) {
@@ -59,6 +62,7 @@ final class LeaseWitnesses {
         this.localWitness = localWitness;
         this.members = members;
         this.grantListener = grantListener;
+        this.nextCandidateNumber = term.host.nodeId.hashCode();
         this.request = LogRequest.newBuilder()
                 .setStreamIndex(term.streamIndex)
                 .setWitnessedTerm(term.number)
@@ -186,7 +190,9 @@ final class LeaseWitnesses {
         if (selected.size() < WITNESS_COUNT
                 && (lastSearchNanos == null || term.hasElapsed(lastSearchNanos, SEARCH_INTERVAL))) {
             lastSearchNanos = term.loop.getNanoTime();
-            candidates.forEach(this::renewGrant);
+            for (int index = 0; index < Math.min(CANDIDATES_PER_SEARCH, candidates.size()); index++) {
+                renewGrant(candidates.get(Math.floorMod(nextCandidateNumber++, candidates.size())));
+            }
         }
     }
 }

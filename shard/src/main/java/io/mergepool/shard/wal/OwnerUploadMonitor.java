@@ -3,8 +3,10 @@ package io.mergepool.shard.wal;
 import com.google.common.collect.Comparators;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.shard.HostContext;
+import io.mergepool.shard.ownership.NodeMember;
 import io.mergepool.store.PendingWrites;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -54,35 +56,40 @@ final class OwnerUploadMonitor {
             context.store
                     .getPendingWrites()
                     .findOverdueWrite(WRITE_TIMEOUT)
-                    .ifPresent(write -> compareProbes(write.getSizeBytes(), isTimely -> handleProbe(write, isTimely)));
+                    .ifPresent(write -> compareProbes(write.getSizeBytes(), isSlow -> handleProbe(write, isSlow)));
         }
     }
 
-    /** @param resultHandler receives whether this node's probe was timely. It is not called if the peer's probe fails */
+    /** @param resultHandler receives whether this node's probe was much slower than one that another node has stored */
     private void compareProbes(int sizeBytes, Consumer<Boolean> resultHandler) {
         long startNanos = context.loop.getNanoTime();
         lastComparisonNanos = startNanos;
-        probes.selectPeer().ifPresent(peer -> {
-            if (ownProbe.isDone()) {
-                ownProbe = probes.uploadProbe(sizeBytes);
-            }
-            CompletableFuture<Void> probe = ownProbe;
-            context.handleResult(probes.requestProbe(peer, sizeBytes), isStored -> {
-                Duration peerDuration = Duration.ofNanos(context.loop.getNanoTime() - startNanos);
-                Duration timeout = SafetyRule.SLOW_UPLOADS_ARE_RELATIVE_TO_PEER.isEnforced()
-                        ? Comparators.max(MIN_PROBE_TIMEOUT, peerDuration.multipliedBy(UploadProbes.SLOWDOWN_FACTOR))
-                        : MIN_PROBE_TIMEOUT;
-                if (isStored) {
-                    context.scheduleTask(
-                            timeout.minus(peerDuration),
-                            () -> resultHandler.accept(probe.state() == CompletableFuture.State.SUCCESS));
+        Optional<NodeMember> peer = probes.selectPeer();
+        if (peer.isEmpty()) {
+            resultHandler.accept(false);
+            return;
+        }
+        if (ownProbe.isDone()) {
+            ownProbe = probes.uploadProbe(sizeBytes);
+        }
+        CompletableFuture<Void> probe = ownProbe;
+        context.handleResult(probes.requestProbe(peer.get(), sizeBytes), isStoredByPeer -> {
+            Duration peerDuration = Duration.ofNanos(context.loop.getNanoTime() - startNanos);
+            Duration timeout = SafetyRule.SLOW_UPLOADS_ARE_RELATIVE_TO_PEER.isEnforced()
+                    ? Comparators.max(MIN_PROBE_TIMEOUT, peerDuration.multipliedBy(UploadProbes.SLOWDOWN_FACTOR))
+                    : MIN_PROBE_TIMEOUT;
+            context.scheduleTask(timeout.minus(peerDuration), () -> {
+                boolean isStored = probe.state() == CompletableFuture.State.SUCCESS;
+                // The failure of both says nothing about this node.
+                if (isStored || isStoredByPeer) {
+                    resultHandler.accept(!isStored);
                 }
             });
         });
     }
 
-    private void handleProbe(PendingWrites.Write write, boolean isTimely) {
-        if (!isTimely && write.isPending() && !hasSlowUploads()) {
+    private void handleProbe(PendingWrites.Write write, boolean isSlow) {
+        if (isSlow && write.isPending() && !hasSlowUploads()) {
             LOGGER.warn(
                     "This node's uploads are slower than another node's: a write of size_bytes={} is not stored after {} ms",
                     write.getSizeBytes(),
@@ -92,10 +99,10 @@ final class OwnerUploadMonitor {
         }
     }
 
-    private void handleRecoveryProbe(boolean isTimely) {
-        timelyProbeCount = isTimely ? timelyProbeCount + 1 : 0;
+    private void handleRecoveryProbe(boolean isSlow) {
+        timelyProbeCount = isSlow ? 0 : timelyProbeCount + 1;
         if (timelyProbeCount == TIMELY_PROBE_COUNT_TO_RECOVER) {
-            LOGGER.info("This node's uploads are as fast as another node's again");
+            LOGGER.info("This node's uploads are no longer slower than another node's");
             slowWriteBytes = 0;
         }
     }
