@@ -85,7 +85,6 @@ final class S3Endpoints implements AutoCloseable {
     List<S3Endpoint> rankEndpoints(String key, int inFlightCount, boolean avoidsSlowServer) {
         int count = endpoints.size();
         int hash = Hashing.murmur3_32_fixed().hashInt(key.hashCode()).asInt();
-        int slowIndex = avoidsSlowServer ? slowServers.getSlowIndex() : -1;
         int firstIndex = Math.floorMod(hash, count);
         // Each entry is a server's rank times count, plus its distance from firstIndex.
         int[] entries = new int[count];
@@ -94,7 +93,7 @@ final class S3Endpoints implements AutoCloseable {
             int index = getIndex(hash, firstIndex, distance);
             int rank = switch (endpoints.get(index).getHealth()) {
                 case HEALTHY ->
-                    index == slowIndex || !endpoints.get(index).getSlowStart().acceptsRequest(hash) ? 1 : 0;
+                    (avoidsSlowServer && slowServers.isAvoided(index)) || !endpoints.get(index).getSlowStart().acceptsRequest(hash) ? 1 : 0;
                 case REFUSING -> 2;
                 case UNRESPONSIVE -> 3;
             };

@@ -1,10 +1,12 @@
 package io.mergepool.store;
 
+import java.util.List;
+import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
 /**
- * Finds a server that answers conditional writes much more slowly than every other. WAL slots are acknowledged in order,
+ * Finds the servers, up to a third of all, that answer conditional writes much more slowly than the others. WAL slots are acknowledged in order,
  * so such a server delays all writes although it receives only its share. Thread-safe. See journal/scale-out.md.
  */
 final class SlowServerDetector {
@@ -16,40 +18,60 @@ final class SlowServerDetector {
     private static final long SLOW_MARGIN_NANOS = Duration.ofMillis(5).toNanos();
 
     private final LongSupplier clock;
-    private final double[] averageNanos;
-    private int slowIndex = -1;
-    private int doublingCount;
-    private long avoidanceEndNanos;
+    private final List<Server> servers;
+    private final int maxAvoidedCount;
 
     SlowServerDetector(int serverCount, LongSupplier clock) {
         this.clock = clock;
-        this.averageNanos = new double[serverCount];
-        this.avoidanceEndNanos = clock.getAsLong();
+        this.servers = Stream.generate(Server::new).limit(serverCount).toList();
+        this.maxAvoidedCount = Math.min(serverCount - 1, Math.max(1, serverCount / 3));
     }
 
-    /** Returns the server to avoid, or -1. A single server is never avoided. */
-    synchronized int getSlowIndex() {
-        return clock.getAsLong() - avoidanceEndNanos < 0 ? slowIndex : -1;
+    /** A single server is never avoided. */
+    synchronized boolean isAvoided(int serverIndex) {
+        return servers.get(serverIndex).isAvoided();
     }
 
     synchronized void recordWrite(int serverIndex, long durationNanos) {
-        if (serverIndex == getSlowIndex()) {
+        Server server = servers.get(serverIndex);
+        if (maxAvoidedCount == 0 || server.isAvoided()) {
             return;
         }
-        averageNanos[serverIndex] += (durationNanos - averageNanos[serverIndex]) / AVERAGE_WRITE_COUNT;
-        double otherNanos = 0;
-        for (int index = 0; index < averageNanos.length; index++) {
-            otherNanos = index == serverIndex ? otherNanos : Math.max(otherNanos, averageNanos[index]);
+        server.averageNanos += (durationNanos - server.averageNanos) / AVERAGE_WRITE_COUNT;
+        double[] otherNanos = servers.stream()
+                .filter(other -> !other.equals(server) && !other.isAvoided())
+                .mapToDouble(other -> other.averageNanos)
+                .sorted()
+                .toArray();
+        int remainingCount = servers.size() - maxAvoidedCount;
+        if (otherNanos.length < remainingCount) {
+            // An avoided server has no samples, so it returns with the average of another.
+            servers.stream().filter(Server::isAvoided).forEach(avoided -> avoided.averageNanos = server.averageNanos);
+            return;
         }
-        long sinceAvoidanceNanos = clock.getAsLong() - avoidanceEndNanos;
-        if (sinceAvoidanceNanos < 0) {
-            // The avoided server has no samples, so it returns with the average of another.
-            averageNanos[slowIndex] = averageNanos[serverIndex];
-        } else if (otherNanos > 0 && averageNanos[serverIndex] > SLOW_FACTOR * otherNanos + SLOW_MARGIN_NANOS) {
-            boolean isRepeated = serverIndex == slowIndex && sinceAvoidanceNanos < MIN_AVOIDANCE.toNanos();
-            doublingCount = isRepeated ? Math.min(doublingCount + 1, MAX_DOUBLING_COUNT) : 0;
-            slowIndex = serverIndex;
-            avoidanceEndNanos = clock.getAsLong() + (MIN_AVOIDANCE.toNanos() << doublingCount);
+        double referenceNanos = otherNanos[remainingCount - 1];
+        if (referenceNanos > 0 && server.averageNanos > SLOW_FACTOR * referenceNanos + SLOW_MARGIN_NANOS) {
+            server.startAvoidance();
+            server.averageNanos = referenceNanos;
+        }
+    }
+
+    private final class Server {
+        double averageNanos;
+        private int avoidanceCount;
+        private long avoidanceEndNanos = clock.getAsLong();
+
+        boolean isAvoided() {
+            return clock.getAsLong() - avoidanceEndNanos < 0;
+        }
+
+        void startAvoidance() {
+            long nowNanos = clock.getAsLong();
+            int doublingCount = nowNanos - avoidanceEndNanos < MIN_AVOIDANCE.toNanos()
+                    ? Math.min(avoidanceCount, MAX_DOUBLING_COUNT)
+                    : 0;
+            avoidanceCount = doublingCount + 1;
+            avoidanceEndNanos = nowNanos + (MIN_AVOIDANCE.toNanos() << doublingCount);
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.mergepool.store;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -18,7 +19,7 @@ class SlowServerDetectorTest {
         for (int writeIndex = 0; writeIndex < seconds * WRITES_PER_SECOND; writeIndex++) {
             nowNanos += Duration.ofSeconds(1).toNanos() / WRITES_PER_SECOND;
             int serverIndex = random.ints(0, meanMillis.length)
-                    .filter(index -> index != detector.getSlowIndex())
+                    .filter(index -> !detector.isAvoided(index))
                     .findFirst()
                     .orElseThrow();
             detector.recordWrite(serverIndex, (long) (meanMillis[serverIndex] * 1e6 * random.nextDouble(0.7, 1.3)));
@@ -38,6 +39,18 @@ class SlowServerDetectorTest {
     }
 
     @Test
+    void avoidsSeveralSlowServersButNoMoreThanThird() {
+        SlowServerDetector detector = new SlowServerDetector(7, () -> nowNanos);
+        sendWrites(detector, 60, 40, 40, 40, 40, 40, 40, 40);
+
+        double[] fractions = sendWrites(detector, 300, 40, 90, 40, 90, 40, 40, 40);
+        assertThat(fractions[1] + fractions[3]).isLessThan(0.02);
+
+        sendWrites(detector, 100, 40, 400, 40, 200, 100, 40, 40);
+        assertThat(IntStream.range(0, 7).filter(detector::isAvoided)).hasSizeLessThanOrEqualTo(2);
+    }
+
+    @Test
     void keepsUsingServersThatSlowDownTogether() {
         SlowServerDetector detector = new SlowServerDetector(3, () -> nowNanos);
         sendWrites(detector, 60, 35, 40, 40);
@@ -53,6 +66,6 @@ class SlowServerDetectorTest {
         SlowServerDetector detector = new SlowServerDetector(1, () -> nowNanos);
         detector.recordWrite(0, Duration.ofSeconds(10).toNanos());
 
-        assertThat(detector.getSlowIndex()).isEqualTo(-1);
+        assertThat(detector.isAvoided(0)).isFalse();
     }
 }
