@@ -1,5 +1,6 @@
 package io.mergepool.simulation;
 
+import java.util.ArrayList;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -320,6 +321,24 @@ class SlotAssemblyTest {
         simulator.waitForResult(commitConcurrently(10));
 
         assertThat(writersBySlotKey).containsValue("fast").doesNotContainValue("assembler");
+        assertRowsAreLoggedOnce();
+    }
+
+    @Test
+    void senderPrefersAssemblerThatAnswers() {
+        script.startNode("responsive");
+        writeUntilAssembledBy("responsive");
+        assembler.process.pause(false);
+
+        List<CompletableFuture<CommitOutcome>> commits = new ArrayList<>();
+        for (int index = 0; index < 8; index++) {
+            commits.add(commitNewRows(1, null));
+            simulator.advanceTime(Duration.ofMillis(100));
+        }
+
+        assertThat(commits).filteredOn(commit -> !commit.isDone()).hasSize(1);
+        assembler.process.resume();
+        simulator.waitForResult(HostContext.combineFutures(commits));
         assertRowsAreLoggedOnce();
     }
 

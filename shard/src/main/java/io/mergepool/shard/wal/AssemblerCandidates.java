@@ -1,46 +1,94 @@
 package io.mergepool.shard.wal;
 
-import com.google.common.hash.HashFunction;
-import com.google.common.hash.Hashing;
-import io.mergepool.protocol.LogPeer;
-import io.mergepool.shard.HostContext;
-import io.mergepool.shard.ownership.NodeMember;
-import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.stream.Collectors;
 import java.util.Comparator;
+import java.time.Duration;
+import com.google.common.hash.HashFunction;
 import java.util.HashMap;
+import com.google.common.hash.Hashing;
 import java.util.List;
+import io.mergepool.protocol.LogPeer;
+import java.util.function.LongSupplier;
 import java.util.Map;
+import io.mergepool.shard.ownership.NodeMember;
+import java.util.stream.Stream;
 import java.util.function.Supplier;
-
-/** The members that this node's leaders may use as assemblers. It outlives their terms. Leader loop only. */
+/**
+ * The members that this node's leaders may use as assemblers, and how promptly each runs its tasks. Slots commit in order, so an
+ * assembler that is short of CPU time delays every write. It outlives the leaders' terms. Leader loop only.
+ */
 final class AssemblerCandidates {
     private static final Duration EXCLUSION_DURATION = Duration.ofMinutes(1);
 
-    private final HostContext host;
+    /** Smaller differences between tick delays do not count. Also the delay of a member that has reported none. */
+    private static final long DELAY_MARGIN_MICROS = 2000;
+
+    private static final long REPLACEMENT_DELAY_FACTOR = 3;
+
+    private final String ownNodeId;
+    private final LongSupplier clock;
     private final Supplier<List<NodeMember>> members;
     private final Map<String, Long> exclusionNanosByNodeId = new HashMap<>();
+    private final Map<String, Long> delayMicrosByNodeId = new HashMap<>();
 
-    AssemblerCandidates(HostContext host, Supplier<List<NodeMember>> members) {
-        this.host = host;
+    AssemblerCandidates(String ownNodeId, LongSupplier clock, Supplier<List<NodeMember>> members) {
+        this.ownNodeId = ownNodeId;
+        this.clock = clock;
         this.members = members;
     }
 
     void excludeNode(String nodeId) {
-        exclusionNanosByNodeId.put(nodeId, host.loop.getNanoTime());
+        exclusionNanosByNodeId.put(nodeId, clock.getAsLong());
     }
 
-    /** Returns them in an order that differs between leaders and streams, so that these prefer different members. */
-    List<LogPeer> listCandidates(int streamIndex) {
-        exclusionNanosByNodeId.values().removeIf(startNanos -> host.hasElapsed(startNanos, EXCLUSION_DURATION));
-        HashFunction order = Hashing.murmur3_32_fixed(host.nodeId.hashCode() + streamIndex);
+    void recordTickDelay(String nodeId, long delayMicros) {
+        if (delayMicrosByNodeId.put(nodeId, delayMicros) == null) {
+            delayMicrosByNodeId
+                    .keySet()
+                    .retainAll(members.get().stream().map(NodeMember::nodeId).collect(Collectors.toSet()));
+        }
+    }
+
+    private long getDelayMicros(LogPeer peer) {
+        return delayMicrosByNodeId.getOrDefault(peer.getNodeId(), DELAY_MARGIN_MICROS);
+    }
+
+    /** Returns up to {@code count} candidates. It keeps those of {@code current} unless one is much slower than another candidate. */
+    List<LogPeer> selectAssemblers(int streamIndex, List<LogPeer> current, int count) {
+        List<LogPeer> candidates = listCandidates(streamIndex);
+        List<LogPeer> unusedCandidates =
+                candidates.stream().filter(peer -> !current.contains(peer)).toList();
+        List<LogPeer> selection =
+                Stream.concat(current.stream().filter(candidates::contains), unusedCandidates.stream())
+                        .collect(Collectors.toCollection(ArrayList::new));
+        if (selection.size() > count) {
+            List<LogPeer> used = selection.subList(0, count);
+            LogPeer slowest = Collections.max(used, Comparator.comparingLong(this::getDelayMicros));
+            if (getDelayMicros(slowest)
+                    > REPLACEMENT_DELAY_FACTOR * getDelayMicros(selection.get(count)) + DELAY_MARGIN_MICROS) {
+                selection.remove(slowest);
+            }
+        }
+        return List.copyOf(selection.subList(0, Math.min(count, selection.size())));
+    }
+
+    /** Returns the promptest first. The order of equals differs between leaders and streams, so that these prefer different members. */
+    private List<LogPeer> listCandidates(int streamIndex) {
+        exclusionNanosByNodeId
+                .values()
+                .removeIf(startNanos -> clock.getAsLong() - startNanos >= EXCLUSION_DURATION.toNanos());
+        HashFunction order = Hashing.murmur3_32_fixed(ownNodeId.hashCode() + streamIndex);
         return members.get().stream()
-                .filter(member -> !member.nodeId().equals(host.nodeId)
+                .filter(member -> !member.nodeId().equals(ownNodeId)
                         && !member.isDraining()
                         && !member.isOverdue()
                         && !exclusionNanosByNodeId.containsKey(member.nodeId()))
-                .sorted(Comparator.comparingInt(
-                        member -> order.hashUnencodedChars(member.nodeId()).asInt()))
                 .map(member -> LogPeers.createPeer(member.nodeId(), member.address()))
+                .sorted(Comparator.comparingLong((LogPeer peer) -> 4 * getDelayMicros(peer) / DELAY_MARGIN_MICROS)
+                        .thenComparingInt(peer ->
+                                order.hashUnencodedChars(peer.getNodeId()).asInt()))
                 .toList();
     }
 }

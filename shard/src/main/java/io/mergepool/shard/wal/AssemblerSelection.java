@@ -1,5 +1,6 @@
 package io.mergepool.shard.wal;
 
+import io.mergepool.protocol.LogFetch;
 import com.google.common.collect.Lists;
 import io.mergepool.protocol.AssemblerList;
 import io.mergepool.protocol.LeaderAddress;
@@ -24,6 +25,9 @@ final class AssemblerSelection {
     /** The load must fall by this factor before an assembler is removed. Combined batches alone are up to a third smaller. */
     private static final double HYSTERESIS_FACTOR = 2.5;
 
+    /** The load is what the assemblers achieve, which falls when there are too few. */
+    private static final double SPARE_CAPACITY_FACTOR = 1.5;
+
     /** In leader timeouts. */
     private static final double COMPARISON_INTERVAL = 10;
 
@@ -47,6 +51,12 @@ final class AssemblerSelection {
 
     AssemblerList getList() {
         return list;
+    }
+
+    void recordFetch(LogFetch fetch) {
+        if (!fetch.getOwnerId().isEmpty()) {
+            term.assemblerCandidates.recordTickDelay(fetch.getOwnerId(), fetch.getTickDelayMicros());
+        }
     }
 
     void recordLatency(LogPeer assembler, long latencyNanos) {
@@ -90,17 +100,15 @@ final class AssemblerSelection {
         if (load < threshold || term.findRefusal().isPresent()) {
             return List.of();
         }
-        int count = Math.clamp(
-                Math.clamp(list.getAssemblersCount(), Math.round(load), Math.round(HYSTERESIS_FACTOR * load)),
-                assembly.minAssemblerCount(),
-                MAX_ASSEMBLER_COUNT);
-        List<LogPeer> candidates = term.assemblerCandidates.listCandidates(term.streamIndex);
-        return candidates.size() < assembly.minAssemblerCount()
-                ? List.of()
-                : Stream.concat(list.getAssemblersList().stream().filter(candidates::contains), candidates.stream())
-                        .distinct()
-                        .limit(count)
-                        .toList();
+        long count = Math.clamp(
+                list.getAssemblersCount(),
+                Math.round(SPARE_CAPACITY_FACTOR * load),
+                Math.round(SPARE_CAPACITY_FACTOR * HYSTERESIS_FACTOR * load));
+        List<LogPeer> assemblers = term.assemblerCandidates.selectAssemblers(
+                term.streamIndex,
+                list.getAssemblersList(),
+                Math.clamp(count, assembly.minAssemblerCount(), MAX_ASSEMBLER_COUNT));
+        return assemblers.size() < assembly.minAssemblerCount() ? List.of() : assemblers;
     }
 
     /** Slots commit in order, so every write waits for the slowest assembler. */

@@ -1,5 +1,6 @@
 package io.mergepool.shard.wal;
 
+import java.time.Duration;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRequest;
@@ -41,6 +42,8 @@ public final class GroupLog implements TenantCatalogs {
     private static final double WEIGHTED_CREDIT_FRACTION = 0.5;
     private static final double RECENT_ROWS_DECAY_PER_TICK = 0.8;
 
+    private static final int TICK_DELAY_SAMPLE_COUNT = 20;
+
     private static final ShardLog.Subscriber DISCARDING_SUBSCRIBER = new ShardLog.Subscriber() {
         @Override
         public void handleBatches(LogPosition position, List<LogEntry> batches) {}
@@ -80,6 +83,7 @@ public final class GroupLog implements TenantCatalogs {
     private final Map<Integer, StreamFollower> followersByStream = new ConcurrentSkipListMap<>();
     private final List<IntConsumer> catalogListeners = new CopyOnWriteArrayList<>();
     private volatile boolean isIsolated;
+    private long tickDelayMicros;
 
     public GroupLog(
             HostContext context,
@@ -312,8 +316,14 @@ public final class GroupLog implements TenantCatalogs {
                     + WEIGHTED_CREDIT_FRACTION * shard.recentRowCount / recentRowCount;
             shard.recentRowCount *= RECENT_ROWS_DECAY_PER_TICK;
         }
-        followersByStream.values().forEach(StreamFollower::handleTick);
+        followersByStream.values().forEach(follower -> follower.handleTick(tickDelayMicros));
         uploadMonitor.handleTick();
-        context.scheduleTask(context.configuration.log().getTickInterval(), this::tickPeriodically);
+        Duration interval = context.configuration.log().getTickInterval();
+        long dueNanos = context.loop.getNanoTime() + interval.toNanos();
+        context.scheduleTask(interval, () -> {
+            long delayMicros = Math.clamp(context.loop.getNanoTime() - dueNanos, 0, interval.toNanos()) / 1000;
+            tickDelayMicros += (delayMicros - tickDelayMicros) / TICK_DELAY_SAMPLE_COUNT;
+            tickPeriodically();
+        });
     }
 }

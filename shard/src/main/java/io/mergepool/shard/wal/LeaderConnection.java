@@ -29,7 +29,7 @@ final class LeaderConnection {
     private record Call(
             long number,
             long startNanos,
-            Optional<AssemblerRotation.Route> route,
+            Optional<AssemblerRouter.Route> route,
             CompletableFuture<LogResponse> result) {}
 
     private static final int TICKS_BEFORE_READING_RECORD = 3;
@@ -57,7 +57,7 @@ final class LeaderConnection {
     private final int streamIndex;
     private final String prefix;
     private final Consumer<Throwable> damageHandler;
-    private final AssemblerRotation assemblers;
+    private final AssemblerRouter assemblers;
     private final AtomicLong lastCallNumber = new AtomicLong();
     private volatile Target target = createTarget(StreamRecord.getDefaultInstance());
     private volatile boolean hasResponse;
@@ -77,7 +77,7 @@ final class LeaderConnection {
         this.context = context;
         this.localLeaders = localLeaders;
         this.streamIndex = streamIndex;
-        this.assemblers = new AssemblerRotation(context);
+        this.assemblers = new AssemblerRouter(context);
         this.silenceCheck = new LeaderSilenceCheck(context, streamIndex);
         this.prefix = BucketLayout.getStreamPrefix(context.configuration.groupName(), streamIndex);
     }
@@ -115,8 +115,8 @@ final class LeaderConnection {
             LogRequest.Builder operation, OptionalLong deadlineNanos, boolean mayUseAssembler) {
         Target current = target;
         String leaderId = current.record().getLeaderId();
-        Optional<AssemblerRotation.Route> route = mayUseAssembler
-                ? assemblers.selectRoute(leaderId).filter(_ -> AssemblerRotation.isAssemblable(operation.getCommit()))
+        Optional<AssemblerRouter.Route> route = mayUseAssembler
+                ? assemblers.selectRoute(leaderId, operation.getCommit())
                 : Optional.empty();
         route.ifPresent(present -> operation.setAssembledTerm(present.term()));
         Call call = new Call(
@@ -131,7 +131,7 @@ final class LeaderConnection {
             response = CompletableFuture.failedFuture(createLeaderChangeError());
         } else {
             response = localLeaders.peers.callPeer(
-                    route.map(AssemblerRotation.Route::assembler)
+                    route.map(AssemblerRouter.Route::assembler)
                             .orElseGet(() -> LogPeers.createPeer(
                                     leaderId, current.record().getLeaderAddress())),
                     request);
@@ -158,11 +158,7 @@ final class LeaderConnection {
         });
         return route.isEmpty()
                 ? call.result()
-                : call.result().whenComplete((_, error) -> {
-                    if (error != null) {
-                        assemblers.recordFailure(route.get());
-                    }
-                });
+                : call.result().whenComplete((_, error) -> assemblers.recordCallEnd(route.get(), error == null));
     }
 
     private Duration getTimeout(Call call) {

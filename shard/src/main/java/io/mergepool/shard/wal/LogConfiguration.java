@@ -23,7 +23,7 @@ public record LogConfiguration(
         long maxCapacityBytes,
         Assembly assembly) {
     /**
-     * @param bytesPerSecond the part of a stream's load for which its leader adds an assembler
+     * @param bytesPerSecond the load that one assembler is meant to take at most
      * @param minAssemblerCount a leader that needs or finds fewer takes all rows itself
      */
     public record Assembly(long bytesPerSecond, int minAssemblerCount) {

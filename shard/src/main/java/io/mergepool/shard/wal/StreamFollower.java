@@ -63,6 +63,7 @@ final class StreamFollower {
     private long committedEndSlot;
     private long leaderStoredBytes;
     private long byteOffset;
+    private long tickDelayMicros;
     private String storeRefusal = "";
 
     StreamFollower(HostContext context, StreamLeaders leaders, int streamIndex, Runnable catalogListener) {
@@ -139,7 +140,9 @@ final class StreamFollower {
                         / configuration.computeRetainedAge(unflushedShardCount).toNanos());
     }
 
-    void handleTick() {
+    /** @param newTickDelayMicros the value of {@code LogFetch.tick_delay_micros} */
+    void handleTick(long newTickDelayMicros) {
+        tickDelayMicros = newTickDelayMicros;
         connection.handleTick(!shards.isEmpty());
         positionReader.handleTick();
         catalog.handleTick();
@@ -200,7 +203,7 @@ final class StreamFollower {
         isFetching = true;
         isDemandFetchDue = false;
         LogFetch.Builder fetch =
-                LogFetch.newBuilder().setOwnerId(context.nodeId).setOwnerAddress(context.configuration.address());
+                LogFetch.newBuilder().setOwnerId(context.nodeId).setOwnerAddress(context.configuration.address()).setTickDelayMicros(tickDelayMicros);
         demands.moveAnswers(fetch);
         List<ShardFetch> shardFetches = new ArrayList<>(selectedShards.size());
         for (ShardLog shard : selectedShards) {

@@ -278,6 +278,7 @@ final class StreamLeader {
                     .getPositionsList()
                     .forEach(position ->
                             serving.admission().recordOwnerPosition(position.getShard(), position.getNextSlot()));
+            assemblers.recordFetch(request.getFetch());
             LogResponse.Builder response = serving.delivery().answerFetch(request.getFetch());
             response.setIsUnconfirmed(!request.getFetch().getOwnerId().isEmpty() && lacksConfirmation(call));
             serving.commits().handleFetch(request.getFetch(), response);

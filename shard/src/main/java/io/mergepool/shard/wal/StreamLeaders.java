@@ -68,7 +68,7 @@ final class StreamLeaders {
         this.memory = new LeaderMemory(
                 host, leadersByStream::size, () -> members.get().size(), random);
         this.peers = peers;
-        this.assemblerCandidates = new AssemblerCandidates(host, members);
+        this.assemblerCandidates = new AssemblerCandidates(host.nodeId, loop::getNanoTime, members);
         this.assemblers = new SlotAssemblers(host, peers, memory.records, random);
         host.metrics.registerGauge("wal.led.streams", leadersByStream::size);
         var _ = host.termination.thenRunAsync(

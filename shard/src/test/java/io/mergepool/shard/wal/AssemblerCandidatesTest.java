@@ -1,0 +1,56 @@
+package io.mergepool.shard.wal;
+
+import java.util.ArrayList;
+import java.time.Duration;
+import java.util.List;
+import io.mergepool.protocol.LogPeer;
+import io.mergepool.shard.ownership.NodeMember;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+class AssemblerCandidatesTest {
+    private final List<NodeMember> members = new ArrayList<>();
+    private long nowNanos;
+    private final AssemblerCandidates candidates = new AssemblerCandidates("leader", () -> nowNanos, () -> members);
+    private List<LogPeer> assemblers = List.of();
+
+    private void addMember(String nodeId, long delayMicros) {
+        members.add(new NodeMember(nodeId, nodeId, nodeId, false, false));
+        candidates.recordTickDelay(nodeId, delayMicros);
+    }
+
+    private List<String> selectAssemblers(int count) {
+        assemblers = candidates.selectAssemblers(0, assemblers, count);
+        return assemblers.stream().map(LogPeer::getNodeId).toList();
+    }
+
+    @Test
+    void prefersPromptMembersAndReplacesOnlyMuchSlowerOne() {
+        addMember("leader", 0);
+        addMember("starved", 20_000);
+        addMember("first", 100);
+        addMember("second", 200);
+        addMember("spare", 1000);
+        assertThat(selectAssemblers(2)).containsExactlyInAnyOrder("first", "second");
+
+        candidates.recordTickDelay("first", 4000);
+        assertThat(selectAssemblers(2)).containsExactlyInAnyOrder("first", "second");
+
+        candidates.recordTickDelay("first", 6000);
+        assertThat(selectAssemblers(2)).containsExactlyInAnyOrder("second", "spare");
+    }
+
+    @Test
+    void skipsDrainingOverdueAndExcludedMembers() {
+        members.add(new NodeMember("draining", "draining", "draining", true, false));
+        members.add(new NodeMember("overdue", "overdue", "overdue", false, true));
+        addMember("failed", 0);
+        addMember("healthy", 0);
+        assertThat(selectAssemblers(4)).containsExactlyInAnyOrder("failed", "healthy");
+
+        candidates.excludeNode("failed");
+        assertThat(selectAssemblers(4)).containsExactly("healthy");
+
+        nowNanos += Duration.ofMinutes(1).toNanos();
+        assertThat(selectAssemblers(4)).containsExactly("healthy", "failed");
+    }
+}
