@@ -1,6 +1,5 @@
 package io.mergepool.simulation;
 
-import java.util.ArrayList;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -25,6 +24,7 @@ import io.mergepool.shard.wal.SlotCodec;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.testsupport.DetectsRemoval;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

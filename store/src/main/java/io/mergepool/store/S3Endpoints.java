@@ -93,7 +93,10 @@ final class S3Endpoints implements AutoCloseable {
             int index = getIndex(hash, firstIndex, distance);
             int rank = switch (endpoints.get(index).getHealth()) {
                 case HEALTHY ->
-                    (avoidsSlowServer && slowServers.isAvoided(index)) || !endpoints.get(index).getSlowStart().acceptsRequest(hash) ? 1 : 0;
+                    (avoidsSlowServer && slowServers.isAvoided(index))
+                                    || !endpoints.get(index).getSlowStart().acceptsRequest(hash)
+                            ? 1
+                            : 0;
                 case REFUSING -> 2;
                 case UNRESPONSIVE -> 3;
             };

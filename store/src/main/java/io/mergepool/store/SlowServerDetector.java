@@ -1,9 +1,9 @@
 package io.mergepool.store;
 
-import java.util.List;
-import java.util.stream.Stream;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * Finds the servers, up to a third of all, that answer conditional writes much more slowly than the others. WAL slots are acknowledged in order,

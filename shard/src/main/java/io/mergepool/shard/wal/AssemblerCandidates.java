@@ -1,20 +1,21 @@
 package io.mergepool.shard.wal;
 
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import io.mergepool.protocol.LogPeer;
+import io.mergepool.shard.ownership.NodeMember;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.stream.Collectors;
 import java.util.Comparator;
-import java.time.Duration;
-import com.google.common.hash.HashFunction;
 import java.util.HashMap;
-import com.google.common.hash.Hashing;
 import java.util.List;
-import io.mergepool.protocol.LogPeer;
-import java.util.function.LongSupplier;
 import java.util.Map;
-import io.mergepool.shard.ownership.NodeMember;
-import java.util.stream.Stream;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /**
  * The members that this node's leaders may use as assemblers, and how promptly each runs its tasks. Slots commit in order, so an
  * assembler that is short of CPU time delays every write. It outlives the leaders' terms. Leader loop only.
@@ -60,9 +61,9 @@ final class AssemblerCandidates {
         List<LogPeer> candidates = listCandidates(streamIndex);
         List<LogPeer> unusedCandidates =
                 candidates.stream().filter(peer -> !current.contains(peer)).toList();
-        List<LogPeer> selection =
-                Stream.concat(current.stream().filter(candidates::contains), unusedCandidates.stream())
-                        .collect(Collectors.toCollection(ArrayList::new));
+        List<LogPeer> selection = Stream.concat(
+                        current.stream().filter(candidates::contains), unusedCandidates.stream())
+                .collect(Collectors.toCollection(ArrayList::new));
         if (selection.size() > count) {
             List<LogPeer> used = selection.subList(0, count);
             LogPeer slowest = Collections.max(used, Comparator.comparingLong(this::getDelayMicros));

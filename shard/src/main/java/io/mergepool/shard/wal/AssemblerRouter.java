@@ -1,19 +1,19 @@
 package io.mergepool.shard.wal;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.List;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.mergepool.protocol.AssemblerList;
 import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.LeaderAddress;
 import io.mergepool.protocol.LogPeer;
 import io.mergepool.protocol.ShardBatch;
 import io.mergepool.shard.HostContext;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 

@@ -1,9 +1,9 @@
 package io.mergepool.shard.wal;
 
-import io.mergepool.protocol.LogFetch;
 import com.google.common.collect.Lists;
 import io.mergepool.protocol.AssemblerList;
 import io.mergepool.protocol.LeaderAddress;
+import io.mergepool.protocol.LogFetch;
 import io.mergepool.protocol.LogPeer;
 import java.time.Duration;
 import java.util.Comparator;
@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

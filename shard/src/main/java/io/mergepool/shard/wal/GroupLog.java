@@ -1,6 +1,5 @@
 package io.mergepool.shard.wal;
 
-import java.time.Duration;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRequest;
@@ -19,6 +18,7 @@ import io.mergepool.shard.ownership.NodeMember;
 import io.mergepool.shard.ownership.SenderFence;
 import io.mergepool.shard.write.ShardHeadroom;
 import io.mergepool.store.StoredMessages;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -115,9 +115,8 @@ final class LeaderConnection {
             LogRequest.Builder operation, OptionalLong deadlineNanos, boolean mayUseAssembler) {
         Target current = target;
         String leaderId = current.record().getLeaderId();
-        Optional<AssemblerRouter.Route> route = mayUseAssembler
-                ? assemblers.selectRoute(leaderId, operation.getCommit())
-                : Optional.empty();
+        Optional<AssemblerRouter.Route> route =
+                mayUseAssembler ? assemblers.selectRoute(leaderId, operation.getCommit()) : Optional.empty();
         route.ifPresent(present -> operation.setAssembledTerm(present.term()));
         Call call = new Call(
                 lastCallNumber.incrementAndGet(), context.loop.getNanoTime(), route, new CompletableFuture<>());

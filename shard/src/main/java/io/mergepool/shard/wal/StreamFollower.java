@@ -202,8 +202,10 @@ final class StreamFollower {
         }
         isFetching = true;
         isDemandFetchDue = false;
-        LogFetch.Builder fetch =
-                LogFetch.newBuilder().setOwnerId(context.nodeId).setOwnerAddress(context.configuration.address()).setTickDelayMicros(tickDelayMicros);
+        LogFetch.Builder fetch = LogFetch.newBuilder()
+                .setOwnerId(context.nodeId)
+                .setOwnerAddress(context.configuration.address())
+                .setTickDelayMicros(tickDelayMicros);
         demands.moveAnswers(fetch);
         List<ShardFetch> shardFetches = new ArrayList<>(selectedShards.size());
         for (ShardLog shard : selectedShards) {

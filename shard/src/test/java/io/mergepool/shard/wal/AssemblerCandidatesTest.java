@@ -1,12 +1,14 @@
 package io.mergepool.shard.wal;
 
-import java.util.ArrayList;
-import java.time.Duration;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.mergepool.protocol.LogPeer;
 import io.mergepool.shard.ownership.NodeMember;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class AssemblerCandidatesTest {
     private final List<NodeMember> members = new ArrayList<>();
     private long nowNanos;
