@@ -59,6 +59,9 @@ final class SlotAssembler {
     /** In record_bytes. */
     private static final long TARGET_PROPOSAL_BYTES = 4L << 20;
 
+    /** Four times a leader's. The store's latency limits the slots of one leader, but not the total of its assemblers. */
+    private static final long BYTES_PER_PUT = 384 << 10;
+
     /** In leader timeouts. */
     private static final int PROPOSAL_TIMEOUT = 20;
 
@@ -238,7 +241,7 @@ final class SlotAssembler {
         CompletableFuture<Boolean> upload = uploader.uploadSlot(
                 plan.getKeysList(),
                 body,
-                SlotBudget.computeLoad(body.length, 0, plan.getContent().getRecordsCount()),
+                (double) body.length / BYTES_PER_PUT,
                 TransferClass.CRITICAL);
         Multimaps.asMap(encodedSections)
                 .forEach((owner, sections) ->
