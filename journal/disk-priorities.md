@@ -18,8 +18,8 @@ A C program with direct I/O, on a virtual disk of the same kind. It serves one r
 So a read costs two thirds of a write, and a log PUT waits at least four times for everything in the queue: to write and sync its body, and then its Raft entry. The old limiter
 let every transfer run once it had waited for 20 ms, so in a slow period nine were in flight, in no order.
 
-**A wrong guess:** that the slow periods are the host's writeback, and follow the number of distinct blocks. At 650 MB/s, overwriting 1 GB, replacing 4 GB and overwriting 14 GB showed no such cycle
-in 50 to 75 s each. Their cause is still unknown.
+The slow periods' cycle of 35 s suggests the host's own writeback, but **that is not shown**. On this other host, overwriting 1 GB, replacing 4 GB and overwriting 14 GB at 650 MB/s had no such cycle
+in 50 to 75 s each. At full size, discards did not coincide with the slow seconds.
 
 ## Changes
 
@@ -38,12 +38,37 @@ disk and the host, but steal was under 0.03 cores. Latencies are mean / p99 in m
 | Both | 0 | 55% | 1.52 | 27 / 62 | 51 / 241 | 27 / 77 | 0 |
 
 - **Priorities** replace two limiters with one queue in which smaller bodies go first. The size is the only signal, so clients send nothing that Amazon S3 would ignore. Alone they cut the small files' tail, but cannot create capacity.
-- **The page cache** was [tried before and reverted](blob-data-path.md#third-pass-uploads-that-queue), in a run that the kernel's writeback of the block caches also stalled. Now each chunk is written back at once, and only the receiving
+- **The page cache** was [tried before and reverted](blob-data-path.md#third-pass-uploads-that-queue), in a run that the kernel's writeback of the block caches also stalled. Now each write is sent to the disk at once, and only the receiving
   server caches. It gains nothing on a machine without free memory.
 - **Deletion in steps** rests on the first table. Its one replay had a stall of a second, in which the server deleted nothing, while the disk wrote about 2 GB more than in the others.
 - **Lookups without a log entry** took a single server's HEAD from 26.7 / 40 to 21.1 / 24 ms. Several servers still need the entry, which proves that the leader is current.
 
 Three servers on the same cores, with 1.2 times the sizes, one run each: a log PUT took 36 / 90 ms before and 33 / 73 after, and a small file 105 / 899 and 96 / 548. They used 2.37 and 2.27 cores.
+
+## At full size
+
+One run each at multiplier 13, with different seeds and fresh machines of 32 cores. The second has the page cache, the priorities, the lookups, [smaller base files](store-bytes.md), and other changes of the nodes.
+
+| | Refusals | Worst p99 of write / lookup, ms | Disk: MB/s written, read; busy | Peak disk use, GB | Flush; upload, mean ms | Executor CPU-s per million rows |
+|---|---|---|---|---|---|---|
+| Before | 8,651 | 1,541 / 65 | 655, 454; 82% | 43.7 | 229; 195 | 2.10 |
+| After | 0 | 299 / 37 | 608, 1; 53% | 30.5 | 114; 46 | 2.20 |
+
+**It still failed the write limit of 250 ms**, only in the slow periods. About 110 MB/s of its writes were the block caches'.
+
+## Fewer bytes in the queue
+
+Up to 9 MiB could still be ahead of each of a log PUT's requests: three chunks, and 2 MiB of each node's cache. Pieces of 256 KiB and batches of 512 KiB make that 2.25 MiB. Pausing the caches instead
+would take them to the kernel's threshold within one slow period. The replay has no block cache, so only the pieces were timed, alternately. The client does the same work in each run, so its cores show the host's speed.
+
+| Pieces | Client's cores; steal | Log PUT | File up to 8 MiB | Larger file |
+|---|---|---|---|---|
+| 256 KiB | 1.86; 0.06 | 34 / 88 | 110 / 416 | 709 / 3,508 |
+| 1 MiB | 1.58; 0 | 31 / 78 | 68 / 240 | 354 / 1,985 |
+| 256 KiB | 1.54; 0 | 30 / 75 | 78 / 443 | 427 / 3,265 |
+| 1 MiB | 1.89; 1.73 | 56 / 170 | 160 / 771 | 610 / 3,095 |
+
+**The gain is within the noise**, and files may pay a seventh more. It is kept because the sale fails on the log's latency, while its backlog has room.
 
 ## Not built
 

@@ -30,7 +30,7 @@ Keys were stored plain because every write, lookup and install read their pages.
 | Input; output, MB | 198; 151 | 163; 124 |
 | Million rows a CPU-second | 2.70, 2.60 | 2.25, 2.30 |
 
-**This is a trade-off:** the merge kernel is 14% slower on such keys, and a scan that reads the key column must decompress it. Random base64 text stays plain, because it would shrink by a quarter for twice that time.
+**This is a trade-off:** the merge kernel is 14% slower on such keys, and reading a whole file of nothing but UUID keys took 61 to 67 ns a row instead of 45 to 54, and 112 in one of five runs. Random base64 text stays plain, because it would shrink by a quarter for twice that time.
 
 ## Small blocks in delta files
 
