@@ -8,6 +8,7 @@ import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.CommitOutcome;
+import io.mergepool.protocol.CommitRecord;
 import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.ReadSet;
 import io.mergepool.protocol.RequestId;
@@ -119,7 +120,19 @@ final class SimulatedStatement {
                 .thenCompose(this::commitRequest)
                 .exceptionallyCompose(error -> isConflict(error) || isPlanOutdated(error)
                         ? executeStatement(evaluationTime)
-                        : CompletableFuture.failedFuture(error));
+                        : failStatement(error));
+    }
+
+    /** Ends the statement's priority without waiting for that, as DmlExecution does. */
+    private CompletableFuture<CommitOutcome> failStatement(Throwable error) {
+        policy.createRelease().ifPresent(release -> {
+            var _ = commitRecord(CommitRequest.newBuilder()
+                    .setRecord(CommitRecord.newBuilder()
+                            .setTenantName(cluster.bucketChecker.getTenantName(shards.getFirst())))
+                    .setReadSet(release)
+                    .build());
+        });
+        return CompletableFuture.failedFuture(error);
     }
 
     CompletableFuture<CommitRequest> evaluateStatement(Duration evaluationTime) {
