@@ -63,6 +63,10 @@ final class SlotPipeline {
         AssembledUpload assembledUpload;
 
         int encodedBytes;
+        long sealNanos;
+        /** With this slot's. */
+        long uncommittedBytesAtSeal;
+
         long sendNanos;
         boolean isStored;
 
@@ -82,7 +86,9 @@ final class SlotPipeline {
     /** A full blob service still accepts small slots without rows, which takeovers and drops need. */
     static final long FULL_STORE_SLOT_BYTES = TransferClass.MAX_CONTROL_BYTES * 3 / 4;
 
-    private static final long MAX_UNCOMMITTED_BYTES = 64L << 20;
+    /** In leader timeouts. */
+    private static final int TARGET_COMMIT_LATENCY = 2;
+
     /** Bounds the memory that an entry takes beyond its rows. */
     private static final long ENTRY_OVERHEAD_BYTES = 128;
 
@@ -102,6 +108,7 @@ final class SlotPipeline {
     private final LeaderCatalog catalog;
     private final BiConsumer<LogSlot, List<EncodedSection>> commitListener;
     private final SlotBudget budget;
+    private final UncommittedLimit uncommittedLimit;
     private final SlotUploader uploader;
     private final Deque<Slot> unsentSlots = new ArrayDeque<>();
     private final Deque<Slot> sentSlots = new ArrayDeque<>();
@@ -141,6 +148,7 @@ final class SlotPipeline {
         budget = new SlotBudget(
                 term.loop::getNanoTime, term.configuration.minSlotInterval(), term.configuration.putsPerSecond());
         uploader = new SlotUploader(term.host.environment.store(), term.store, term.loop, budget);
+        uncommittedLimit = new UncommittedLimit(term.configuration.leaderTimeout().multipliedBy(TARGET_COMMIT_LATENCY));
         openSlot = new Slot(firstSlot);
         committedEndSlot = firstSlot;
         lastCommitNanos = term.loop.getNanoTime();
@@ -186,7 +194,7 @@ final class SlotPipeline {
     }
 
     boolean isFull() {
-        return uncommittedBytes >= MAX_UNCOMMITTED_BYTES;
+        return uncommittedBytes >= uncommittedLimit.getLimitBytes();
     }
 
     /** Adds {@code record} to the open slot and to the deduplication index. */
@@ -459,6 +467,8 @@ final class SlotPipeline {
             bytesSinceCheckpoint = 0;
         }
         slot.content = content.build();
+        slot.sealNanos = term.loop.getNanoTime();
+        slot.uncommittedBytesAtSeal = uncommittedBytes;
         unsentSlots.add(slot);
     }
 
@@ -518,6 +528,7 @@ final class SlotPipeline {
 
     private void commitSlot(Slot slot) {
         uncommittedBytes -= slot.sizeBytes;
+        uncommittedLimit.recordCommit(slot.uncommittedBytesAtSeal, term.loop.getNanoTime() - slot.sealNanos);
         ownSentSlotCount -= slot.assembledUpload == null ? 1 : 0;
         committedEndSlot = slot.number + 1;
         lastCommitNanos = term.loop.getNanoTime();
