@@ -63,10 +63,6 @@ final class SlotPipeline {
         AssembledUpload assembledUpload;
 
         int encodedBytes;
-        long sealNanos;
-        /** With this slot's. */
-        long uncommittedBytesAtSeal;
-
         long sendNanos;
         boolean isStored;
 
@@ -86,9 +82,7 @@ final class SlotPipeline {
     /** A full blob service still accepts small slots without rows, which takeovers and drops need. */
     static final long FULL_STORE_SLOT_BYTES = TransferClass.MAX_CONTROL_BYTES * 3 / 4;
 
-    /** In leader timeouts. */
-    private static final int TARGET_COMMIT_LATENCY = 2;
-
+    private static final long MAX_UNCOMMITTED_BYTES = 64L << 20;
     /** Bounds the memory that an entry takes beyond its rows. */
     private static final long ENTRY_OVERHEAD_BYTES = 128;
 
@@ -108,7 +102,6 @@ final class SlotPipeline {
     private final LeaderCatalog catalog;
     private final BiConsumer<LogSlot, List<EncodedSection>> commitListener;
     private final SlotBudget budget;
-    private final UncommittedLimit uncommittedLimit;
     private final SlotUploader uploader;
     private final Deque<Slot> unsentSlots = new ArrayDeque<>();
     private final Deque<Slot> sentSlots = new ArrayDeque<>();
@@ -148,7 +141,6 @@ final class SlotPipeline {
         budget = new SlotBudget(
                 term.loop::getNanoTime, term.configuration.minSlotInterval(), term.configuration.putsPerSecond());
         uploader = new SlotUploader(term.host.environment.store(), term.store, term.loop, budget);
-        uncommittedLimit = new UncommittedLimit(term.configuration.leaderTimeout().multipliedBy(TARGET_COMMIT_LATENCY));
         openSlot = new Slot(firstSlot);
         committedEndSlot = firstSlot;
         lastCommitNanos = term.loop.getNanoTime();
@@ -194,7 +186,7 @@ final class SlotPipeline {
     }
 
     boolean isFull() {
-        return uncommittedBytes >= uncommittedLimit.getLimitBytes();
+        return uncommittedBytes >= MAX_UNCOMMITTED_BYTES;
     }
 
     /** Adds {@code record} to the open slot and to the deduplication index. */
@@ -467,8 +459,6 @@ final class SlotPipeline {
             bytesSinceCheckpoint = 0;
         }
         slot.content = content.build();
-        slot.sealNanos = term.loop.getNanoTime();
-        slot.uncommittedBytesAtSeal = uncommittedBytes;
         unsentSlots.add(slot);
     }
 
@@ -528,7 +518,6 @@ final class SlotPipeline {
 
     private void commitSlot(Slot slot) {
         uncommittedBytes -= slot.sizeBytes;
-        uncommittedLimit.recordCommit(slot.uncommittedBytesAtSeal, term.loop.getNanoTime() - slot.sealNanos);
         ownSentSlotCount -= slot.assembledUpload == null ? 1 : 0;
         committedEndSlot = slot.number + 1;
         lastCommitNanos = term.loop.getNanoTime();
