@@ -34,6 +34,21 @@ Only the chosen ones were built. The others were rejected by reasoning.
 | Fetches | Equal parts at the leader | It does not know a shard's tenant, and a section is indivisible |
 | | **The owner sorts its positions** | Chosen. It costs nothing while responses are complete |
 
+## Runs
+
+Real processes on a shared machine. All changes were measured together.
+
+| Case | Before | After |
+|---|---|---|
+| 1,500 conflicting updates every 3 s, 16 CPUs: the other tenant's longest gap, and updates a second | 5.0 s, 35 | 0.7, 1.3 and 1.3 s, all 500 |
+| The same on 2 CPUs, which the queries and the compiler saturate | 7.0 s, 51 | 4.5, 3.1 and 7.2 s, 71 to 122. The leader's loop took 4 s of 30 |
+| `COMMIT` of 20,000 reads, 2 CPUs | 40001 after 28 s | Succeeds in 0.1 to 0.3 s |
+| A takeover beside a saturated link to the store, 2 CPUs: the other tenant's gap | 13.0 s | 11.7, 24.1, 9.3 and 5.7 s |
+
+The last case is not settled. 64 MiB of slots, their copies and their hedges congest the link, so that leases fail and leaders hand over.
+A limit of one second of the store's measured rate, at least 8 MiB, is in `c2e69501`. It gave 15.8 and 8.7 s and more errors of the busy tenants, while the CPUs were
+overloaded, and was reverted. It needs runs on idle CPUs.
+
 ## Queued statements and memory
 
 Four simulation seeds without progress had [one cause](bugs/queued-statements-hold-leader-memory.md), and it was none of the suspects: not bulk
