@@ -50,3 +50,23 @@ the node must also miss nine probes in a row. With five, a stall of 0.75 s was e
 A write that had been sent to a paused node waited 1.5 to 1.75 s for the client's probe, and by then most writers had sent one there. A shorter probe
 timeout would also abort queries that have returned rows, on any link that loses two packets. So the timeout stays, and after 40% of it only new requests and
 small ingests move, provided that another node responds.
+
+## Runs
+
+`flash-sale-failover.json` at half its size and multiplier 8 (480,000 rows/s), on 16 cores of a shared machine. These are all the runs, one for each build, and other
+changes landed between them. The first had 6 cores for the nodes and was saturated before any fault; the others had 9. No answer was wrong.
+Each fault has its longest write and query in seconds, and an L if the node led the log.
+
+| Build | Kill | Pause | Refusals | Steal, s | Cause of the refusals |
+|---|---|---|---|---|---|
+| `810c906e` | 3.6, 7.9 L | 5.7, 11.4 | 563 | 3 | The takeovers |
+| Short lease, kept sections, resolving prefetch, handover | 0.9, 1.7 | 2.1, 3.2 L | 186 | 2 | [Uneven successors](bugs/joining-node-succeeds-all-shards.md), after 1.2 s of slot reads |
+| Reads from both ends, even successors | 1.6, 2.3 | 2.4, 1.8 L | 476 | 33 | A stall of the store, during a move's downloads |
+| The client's early failover | 1.2, 2.5 | 1.4, 1.8 | 483 | 237 | 18 in a takeover, the rest in a stall of the store 4 s after another |
+| `098e0e87` | 0.7, 2.3 | 0.8, 1.4 | 0 | 9 | |
+
+The last run missed latency limits only before the first fault, where its warm-up of 10 s was too short. Its 2.3 s were scans that waited for
+the visibility of one shard, which a background thread resolved until 2.5 s after the kill. The shards were served after 1.6 s. Whether the downloads caused
+the two stalls of the store is not known: its disk is the caches' disk, and other programs used it too.
+
+No lease was revoked in a run at multiplier 20, with a store latency of 25 ms (p99 250 ms), a blob server's pause of 2 s, and a node's pause of 0.7 to 1 s.
