@@ -4,11 +4,11 @@
 no thread near saturation at multiplier 13.
 
 **Result.** The saturated thread is gone. **The CPU target is missed:** the changes below save about 2% of a node. The full sale at multiplier 13 took
-6.28 CPU-seconds per million rows before, and 5.97 with all but the last change, in one run each on an AMD EPYC machine. Those builds differ in other changes too, and the first was overloaded at times.
+6.28 CPU-seconds per million rows before, and 5.97 with all but the change to installs, in one run each on an AMD EPYC machine. Those builds differ in other changes too, and the first was overloaded at times.
 
 ## Method
 
-The other figures are from 16 cores of a shared Intel Ice Lake virtual machine, with async-profiler on the nodes. There, equal runs took 4.6 and 3.8 node cores, so only
+The other figures are from 16 cores of a shared Intel Ice Lake virtual machine, with async-profiler on the nodes. There, similar runs took 4.6 and 3.8 node cores, while the host took 0.5 and 0 cores, so only
 comparisons within one run count: a variant on one of two nodes, or a switch that follows the wall clock. The host took 0.07 of the 16 cores or less, unless stated.
 
 | Operation on that machine | Time |
