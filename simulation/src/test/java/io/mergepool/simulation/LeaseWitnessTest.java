@@ -233,6 +233,24 @@ class LeaseWitnessTest {
         assertLeaderConfirmsNoRead();
     }
 
+    @DetectsRemoval(SafetyRule.EXPIRED_LEASE_READS_RECORD_COPY)
+    void recordThatIsRolledBackToPausedLeaderConfirmsNoRead() {
+        leader.process.pause(false);
+        byte[] earlierRecord = bucket.readObject(RECORD_KEY).orElseThrow();
+        simulator.advanceTime(Duration.ofSeconds(1));
+        simulator.waitForResult(commitRow(OTHER_SHARD));
+        long position = simulator.waitForResult(successor.host.readCommitPosition(0));
+        successor.process.kill();
+        script.putObject(RECORD_KEY, earlierRecord);
+        // A fence would end the term too.
+        bucket.setFaultScript(request -> request.operation() == Operation.PUT ? Fault.HOLD : Fault.NONE);
+
+        leader.process.resume();
+        CompletableFuture<Long> read = leader.host.readCommitPosition(0).exceptionally(_ -> position);
+
+        assertThat(simulator.waitForResult(read)).isGreaterThanOrEqualTo(position);
+    }
+
     @DetectsRemoval(SafetyRule.LEASE_NEEDS_WITNESSES_OF_EDIT_IN_FLIGHT)
     void grantOfRemovedWitnessConfirmsNoRead() {
         network.blockLink("successor", "first");

@@ -349,9 +349,10 @@ class LogObjectLossTest {
         SimulatedNode second = script.startNode("second");
         SimulatedNode third = script.startNode("third");
         String key = createNextSlotKey();
-        // The fence of a later slot would end the term too.
+        // A handover or the fence of a later slot would end the term too.
         Predicate<String> isLaterSlot = slotKey -> slotKey.startsWith(SLOT_PREFIX) && slotKey.compareTo(key) > 0;
         Function<Request, Fault> hideRecord = request -> isRequest(request, "first", Operation.GET, RECORD_KEY)
+                        || request.key().equals(BucketLayout.getUploadProbeKey(SimulatedCluster.GROUP_NAME))
                         || (request.processName().equals("first")
                                 && isLaterSlot.test(LogDamage.getSlotKey(request.key())))
                 ? Fault.FAIL

@@ -95,16 +95,18 @@ final class LeaderLease {
      * @param earlierRenewalCount the result of {@link #getSentRenewalCount} when the read arrived
      */
     boolean confirmRead(long earlierRenewalCount) {
-        Renewal renewal = lastRenewal;
-        if (renewal != null
-                && (renewal.number() > earlierRenewalCount
-                        || witnesses.matchesAllRecords(recorded -> isValid(renewal, recorded)))) {
+        if ((lastRenewal != null && lastRenewal.number() > earlierRenewalCount) || isValid()) {
             return true;
         }
         if (inFlightCount == 0) {
             renewLease();
         }
         return false;
+    }
+
+    private boolean isValid() {
+        Renewal renewal = lastRenewal;
+        return renewal != null && witnesses.matchesAllRecords(recorded -> isValid(renewal, recorded));
     }
 
     private boolean isValid(Renewal renewal, List<LogPeer> recordedWitnesses) {
@@ -146,13 +148,23 @@ final class LeaderLease {
         lastSendNanos = renewal.sendTime().nanos();
         inFlightCount++;
         String key = StoredStream.getRecordKey(term.getStream().prefix());
+        // Since the expiry, a successor may have served, and the record may have been rolled back to this term.
+        CompletableFuture<Long> copyTerm = isValid() || SafetyRule.EXPIRED_LEASE_READS_RECORD_COPY.isRemoved()
+                ? CompletableFuture.completedFuture(0L)
+                : StoredRecord.readObject(term.store, key + ".copy", key)
+                        .thenApply(copy -> copy.content().getTerm());
         term.handleResult(
                 term.host
                         .environment
                         .store()
                         .get(key)
-                        .thenApply(object -> Optional.of(
-                                StoredRecord.decodeObject(key, key, object).content()))
+                        .thenCombine(
+                                copyTerm,
+                                (object, number) -> Optional.of(
+                                        number > term.number
+                                                ? StreamRecord.getDefaultInstance()
+                                                : StoredRecord.decodeObject(key, key, object)
+                                                        .content()))
                         .exceptionally(_ -> Optional.empty()),
                 record -> {
                     inFlightCount--;

@@ -239,10 +239,7 @@ final class SlotAssembler {
         byte[] body = SlotCodec.encodeSlot(
                 plan.getKeys(0), plan.getContent().toBuilder(), List.copyOf(encodedSections.values()));
         CompletableFuture<Boolean> upload = uploader.uploadSlot(
-                plan.getKeysList(),
-                body,
-                (double) body.length / BYTES_PER_PUT,
-                TransferClass.CRITICAL);
+                plan.getKeysList(), body, (double) body.length / BYTES_PER_PUT, TransferClass.CRITICAL);
         Multimaps.asMap(encodedSections)
                 .forEach((owner, sections) ->
                         forwarder.forwardSections(streamIndex, plan.getHistoryId(), owner, sections));
