@@ -55,6 +55,33 @@ class BulkFeedDelayTest extends BulkScenario {
         assertWriteIsAcknowledgedDuringPreparation(true);
     }
 
+    /** An overloaded owner fetches late. That must not count toward the sender's 30 s for a shard without an owner. */
+    @Test
+    void commitsAlthoughOwnerIsOftenSilent() {
+        SimulatedNode leader = script.owner;
+        simulator.waitForResult(leader.host.releaseShard(ScriptedCluster.SHARD));
+        script.acquireOnNewNode("second");
+        CompletableFuture<CommitOutcome> outcome =
+                new Bulk(leader).stageUpserts(10, 2, 3).commitRows();
+        ScriptedCluster.Attempt sort = beginBulkJob();
+        commitFeed(script.createUpserts(5, 1, 2));
+        script.requestCompaction(false);
+        expectUpserts(10, 2, 3);
+        script.owner.backgroundDelay = () -> Duration.ofSeconds(40);
+        sort.installResult();
+        simulator.advanceTime(Duration.ofSeconds(1));
+        script.owner.backgroundDelay = () -> Duration.ZERO;
+        for (int index = 0; index < 20 && !outcome.isDone(); index++) {
+            script.owner.process.pause(false);
+            simulator.advanceTime(Duration.ofMillis(700));
+            script.owner.process.resume();
+            simulator.advanceTime(Duration.ofSeconds(3));
+        }
+
+        assertThat(outcome).isCompleted();
+        assertThat(readRows()).isEqualTo(script.expectedRows);
+    }
+
     /** A leader that only limits the delay of writes fails this test, because each write restarts the preparation. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})

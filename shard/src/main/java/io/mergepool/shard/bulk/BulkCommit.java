@@ -61,7 +61,7 @@ public final class BulkCommit implements AutoCloseable {
     private static final Duration UNPREPARED_RETRY_DELAY = Duration.ofMillis(20);
 
     /** Long enough that the other owners end their preparations, which delay installs. */
-    private static final Duration NOT_READY_RETRY_DELAY = Duration.ofSeconds(1);
+    private static final Duration NOT_READY_RETRY_DELAY = Duration.ofSeconds(3);
 
     private final HostContext context;
     private final LoopCaller caller;

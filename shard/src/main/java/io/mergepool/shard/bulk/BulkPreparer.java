@@ -33,7 +33,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BulkPreparer {
     /** Longer than a sender takes to repeat a record that has timed out at the leader, and shorter than after a refusal. */
-    private static final Duration RETENTION_WITHOUT_DEMAND = Duration.ofMillis(400);
+    private static final Duration RETENTION_WITHOUT_DEMAND = Duration.ofMillis(2500);
+
+    /** Of one commit on one node. Hundreds of comparisons at once would delay the renewal of the node's lease. */
+    private static final int MAX_RUNNING_STEP_COUNT = 16;
 
     /** Lasts from the first demand to the end of the reopening, or until the demands have ended without a commit record. */
     private static final class Preparation {
@@ -93,10 +96,12 @@ public final class BulkPreparer {
         FileReservation.reserveFiles(
                 preparers.stream().map(preparer -> preparer.files).toList(), preparers.getFirst()::sumReclaimableBytes);
         boolean isPrepared = true;
-        boolean isAnyStepRunning = preparers.stream().anyMatch(preparer -> preparer.isStepRunning);
+        long runningCount =
+                preparers.stream().filter(preparer -> preparer.isStepRunning).count();
         for (BulkPreparer preparer : preparers) {
-            isPrepared &= preparer.continuePreparation(isAnyStepRunning);
-            isAnyStepRunning |= preparer.isStepRunning;
+            boolean wasRunning = preparer.isStepRunning;
+            isPrepared &= preparer.continuePreparation(runningCount);
+            runningCount += preparer.isStepRunning && !wasRunning ? 1 : 0;
         }
         return isPrepared;
     }
@@ -169,9 +174,9 @@ public final class BulkPreparer {
     /**
      * Returns whether every step is done, and otherwise starts the next one.
      *
-     * @param mayWaitForMemory whether the end of another shard's step repeats the demand
+     * @param runningCount the steps of other shards, the end of each of which repeats the demand
      */
-    private boolean continuePreparation(boolean mayWaitForMemory) {
+    private boolean continuePreparation(long runningCount) {
         Preparation current = getPreparation();
         if (isStepRunning) {
             return false;
@@ -186,10 +191,10 @@ public final class BulkPreparer {
                                     : CompletableFuture.completedFuture(null),
                             flush));
             runStep(current, flush);
-        } else if (shard.getFlusher().isFlushing()) {
+        } else if (shard.getFlusher().isFlushing() || runningCount >= MAX_RUNNING_STEP_COUNT) {
             return false;
         } else if (BulkManifests.hasUncomparedRows(shard.getManifest())) {
-            if (mayWaitForMemory && !HiddenVersionWriter.hasFreeMemory(context)) {
+            if (runningCount > 0 && !HiddenVersionWriter.hasFreeMemory(context)) {
                 return false;
             }
             runStep(current, HiddenVersionWriter.storeRepeatedFiles(context, shard, () -> current.equals(preparation)));

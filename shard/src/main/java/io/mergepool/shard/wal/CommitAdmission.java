@@ -34,6 +34,7 @@ final class CommitAdmission implements StatementAdmission.Calls {
     private static final double MAX_WAIT = 20;
     private static final double MAX_WAIT_WITHOUT_OWNER = 2;
     private static final double OWNER_TIMEOUT = 1;
+    private static final double PREPARING_OWNER_TIMEOUT = 10;
 
     private static final int DEMAND_NUMBER_BITS = 40;
 
@@ -184,13 +185,6 @@ final class CommitAdmission implements StatementAdmission.Calls {
             logCommit(commit, claim);
         } else if (tryWait(commit, commit.listShardConditions(), needsCapacity)) {
             demands.addDemands(commit);
-            if (commit.batches.stream().anyMatch(PendingCommit.Batch::isBulkCommit)) {
-                bulkCommits.setPreparing(
-                        commit,
-                        findShardWithoutOwner(commit).isEmpty()
-                                && commit.batches.stream()
-                                        .allMatch(batch -> batch.shard != null && batch.shard.isOpen));
-            }
         }
     }
 
@@ -381,7 +375,7 @@ final class CommitAdmission implements StatementAdmission.Calls {
     public void refuseCommit(PendingCommit commit, MergepoolException error) {
         // The coordinator limits a preparation by the deadline of its request, and the sender would by the log's
         // timeout.
-        boolean isUnprepared = error.getCode() == ErrorCode.NOT_OWNER && bulkCommits.isPreparing(commit);
+        boolean isUnprepared = error.getCode() == ErrorCode.NOT_OWNER && isBeingPrepared(commit);
         refuseCommit(commit, CommitMessages.createRefusal(isUnprepared ? BulkCommit.createUnpreparedError() : error));
     }
 
@@ -424,7 +418,7 @@ final class CommitAdmission implements StatementAdmission.Calls {
         for (DemandAnswer answer : fetch.getAnswersList()) {
             PendingCommit commit = waitingCommits.findCommit(answer.getDemandId());
             if (commit != null && answer.hasRefusal()) {
-                bulkCommits.setPreparing(commit, false);
+
                 refuseCommit(commit, answer.getRefusal());
             } else if (commit != null) {
                 commit.addGrants(answer.getGrantsList());
@@ -464,9 +458,19 @@ final class CommitAdmission implements StatementAdmission.Calls {
                 .forEach(commit -> refuseCommit(commit, createRepeatError("its leader is changing")));
     }
 
+    /** Returns whether {@code commit} is a bulk commit record that waits only for grants that its owners can give. */
+    private boolean isBeingPrepared(PendingCommit commit) {
+        return commit.blockedBatches.stream().anyMatch(PendingCommit.Batch::isBulkCommit)
+                && findShardWithoutOwner(commit).isEmpty()
+                && commit.batches.stream().allMatch(batch -> batch.shard != null && batch.shard.isOpen);
+    }
+
     private Optional<ShardId> findShardWithoutOwner(PendingCommit commit) {
         return commit.blockedBatches.stream()
-                .filter(batch -> batch.shard == null || term.hasElapsed(batch.shard.lastFetchNanos, OWNER_TIMEOUT))
+                .filter(batch -> batch.shard == null
+                        || term.hasElapsed(
+                                batch.shard.lastFetchNanos,
+                                batch.isBulkCommit() ? PREPARING_OWNER_TIMEOUT : OWNER_TIMEOUT))
                 .map(batch -> batch.shardId)
                 .findFirst();
     }

@@ -129,14 +129,17 @@ final class DemandResponder {
             ShardLog shard = findShard.apply(shardDemand.getShard());
             if (shard != null && shard.hasAttachment(shardDemand.getAttachment())) {
                 ShardHeadroom headroom = shard.findHeadroom().orElse(null);
-                if (headroom == null || !headroom.canAnswerDemand()) {
+                // Later rows do not affect a preparation, which ends unless its demand is renewed.
+                boolean isBeingPrepared = headroom != null
+                        && shardDemand.hasBulk()
+                        && headroom.getBulkPreparer().hasSuspendedFlushes();
+                if (headroom == null || !(isBeingPrepared || headroom.canAnswerDemand())) {
                     return;
                 }
                 if (shardDemand.hasBulk()) {
                     preparers.add(headroom.getBulkPreparer());
                 }
-                if (shard.getNextSlot() < committedEndSlot
-                        && !(shardDemand.hasBulk() && headroom.getBulkPreparer().hasSuspendedFlushes())) {
+                if (shard.getNextSlot() < committedEndSlot && !isBeingPrepared) {
                     // The shard's backlog, and the flush of a preparation, would lack the rows that it has yet to
                     // receive.
                     hasAllRows = false;

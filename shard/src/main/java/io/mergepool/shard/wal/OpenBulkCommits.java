@@ -13,7 +13,6 @@ import io.mergepool.shard.bulk.BulkCommit;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 
 /**
  * The begin records of one term that may still be committed, at most one for each shard. A begin record of an earlier term is
@@ -26,9 +25,6 @@ final class OpenBulkCommits {
         final long slot;
         final SenderLease sender;
 
-        /** The last time at which the commit record waited for grants that its owners can give. */
-        OptionalLong preparationNanos = OptionalLong.empty();
-
         Begin(BulkStep step, long slot, SenderLease sender) {
             this.bulkId = step.getBegin().getBulkId();
             this.statementId = step.getStatementId();
@@ -36,9 +32,6 @@ final class OpenBulkCommits {
             this.sender = sender;
         }
     }
-
-    /** In leader timeouts. It covers the time in which a sender repeats a commit record that has timed out here. */
-    private static final double PREPARATION_TIMEOUT = 1;
 
     private final LeaderTerm term;
     private final Map<ShardId, StreamShard> shards;
@@ -92,29 +85,6 @@ final class OpenBulkCommits {
                     .filter(begin -> term.senderFence.isRevoked(begin.sender))
                     .ifPresent(begin -> removeBegin(begin.slot));
         }
-    }
-
-    /** Records whether the owners are preparing {@code commit}. Does nothing unless that is the commit record of an open begin record. */
-    void setPreparing(PendingCommit commit, boolean isPreparing) {
-        findCommittedBegin(commit)
-                .ifPresent(begin -> begin.preparationNanos =
-                        isPreparing ? OptionalLong.of(term.loop.getNanoTime()) : OptionalLong.empty());
-    }
-
-    boolean isPreparing(PendingCommit commit) {
-        return findCommittedBegin(commit).filter(this::isPreparing).isPresent();
-    }
-
-    private boolean isPreparing(Begin begin) {
-        return begin.preparationNanos.isPresent()
-                && !term.hasElapsed(begin.preparationNanos.getAsLong(), PREPARATION_TIMEOUT);
-    }
-
-    private Optional<Begin> findCommittedBegin(PendingCommit commit) {
-        return findStep(commit)
-                .filter(BulkStep::hasCommittedBeginSlot)
-                .flatMap(step -> findBegin(commit.batches.getFirst())
-                        .filter(begin -> begin.slot == step.getCommittedBeginSlot()));
     }
 
     Optional<MergepoolException> findRefusal(PendingCommit commit) {
