@@ -68,7 +68,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [Pool-related work on a node, and stored bytes](pool-work-on-nodes.md)
 - [Reservations and usage in the bucket](pool-records.md)
 - [Staggered merges of key ranges](staggered-merges.md)
-- [Merges of runs yield to slow delta merges](run-merge-throttle.md)
+- [Merges of runs yield while the store is slow](run-merge-throttle.md)
 - [Writes yield to queries on overloaded CPUs](write-throttle.md)
 - [Lightly written shards](lightly-written-shards.md)
 

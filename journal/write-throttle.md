@@ -26,12 +26,39 @@ One run of the half-size copy at multiplier 20 changed the target every 15 s. Th
 | 1 | 420,000 to 450,000 | 4.3 | 37 to 43 |
 | 0.5 | 220,000 to 290,000, near the lowest limit | 3.0 | 11 to 27 |
 
-With a client that spreads its ingests over several connections, a target of 0.9 ms gave a p99 of 26 ms at 4.1 cores. The target is 1.2 ms. That is close to the delay at the highest passing rate, so the limit starts only after 3 s at twice the target: otherwise a short burst would leave a queue that drains slowly.
+With a client that spreads its ingests over several connections, a target of 0.9 ms gave a p99 of 26 ms at 4.1 cores.
+
+## At full size
+
+Each run had a fresh machine with 32 AMD EPYC cores and under 7 s of steal time. It used the tables of `flash-sale-large.json` without its events, at multiplier 13, then 26, and then at the normal rate.
+No write was refused, and no answer was wrong. The generator keeps its overdue batches, so the nodes stay throttled after the load has fallen.
+
+| | 80421e15 | 80a53a31 |
+|---|---|---|
+| Target; start of the limit | 1.2 ms; 3 s above 2.4 ms | 1.5 ms; 1 to 3 s, by the sum of the excess |
+| Seconds at multiplier 26 | 75 | 90 |
+| Rows/s accepted in them, against 1,560,000 at multiplier 13 | 1,478,000 | 1,429,000 |
+| Seconds of slow lookups at the start | 5 | 3 |
+| Lookup and range scan p99 over those seconds, ms; the limits are 50 and 100 | **131, 207** | **157, 308** |
+| The same while the overdue batches are written | 33, 50 | 58, 97 |
+| Write p99 of the quiet tenants in the overload; afterwards | 279; 1,048, with a stall of the disk | 189; 127 |
+| Seconds until the overdue batches were written | About 80 | About 90 |
+
+The second run also had 8 s at multiplier 26. From 10 s after them, the write p99 was 65 ms.
+
+The code has the first run's target and about the second's start; that combination was not run at full size. The target is close to the leader's delay at multiplier 13, so a limit that starts by mistake leaves a queue that
+drains slowly. That is why it does not start sooner. It did not start in either run of the unchanged workload at 13.
 
 ## Wrong guesses
 
 - The first version had one token bucket with fair queueing. One write of a million rows then delayed every tenant for seconds.
 
+- A target of 1.5 ms seemed to leave room below the limit of 50 ms. Bursts of merges raise the p99 to twice that of the median second.
+
 ## Open
+
+**Queries miss their limits in the first 3 s of an overload,** which is more than 1% of any that lasts under several minutes.
+
+While it does not limit, the probe still wakes about 900 threads a second on a busy node, or about 2% of its CPU at 300,000 rows/s.
 
 A node limits only its own clients. If clients are pinned to nodes and only the leader is overloaded, the others' writes continue. A flag in the leader's responses would close that.

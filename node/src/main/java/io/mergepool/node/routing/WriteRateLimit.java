@@ -10,15 +10,15 @@ final class WriteRateLimit {
     static final Duration UPDATE_INTERVAL = Duration.ofMillis(200);
 
     /** A lookup passes through several times as many threads as a probe, and its p99 is 20 to 30 times the probes' mean. */
-    private static final Duration TARGET_DELAY = Duration.ofNanos(1_500_000);
+    private static final Duration TARGET_DELAY = Duration.ofNanos(1_200_000);
 
     /**
      * The limit starts once the delay's excess over START_DELAY_FACTOR times the target adds up to START_EXCESS_SUM times the
      * target, in consecutive intervals. A short or mild burst is thus not delayed.
      */
-    private static final double START_DELAY_FACTOR = 1.5;
+    private static final double START_DELAY_FACTOR = 2;
 
-    private static final double START_EXCESS_SUM = 7;
+    private static final double START_EXCESS_SUM = 8;
 
     /** The first limit, as a fraction of the mean rate in those intervals. */
     private static final double START_RATE_FRACTION = 0.75;
