@@ -21,7 +21,7 @@ Correctness does not depend on the suspension: after an unexpected flush, the ow
 The replayed rows get new sequences, above the bulk rows that they precede. The version filter restores the order, because it leaves out each row that would lose.
 No statement keeps an old sequence, since the commit conflicts with every statement on the table.
 
-`HiddenVersionWriter` reserved 40 MiB for each shard, so few shards were compared at a time. It now reserves by the size of the shard's sorted rows, from 1.25 MiB.
+`HiddenVersionWriter` reserved 40 MiB for each shard, so few shards were compared at a time. It now reserves by the size of the shard's sorted rows, from 1.25 MiB, and 16 shards of a commit work at a time.
 
 ## Measurements
 
@@ -38,6 +38,20 @@ saturated CPUs of a busy machine, with the C1 compiler only. After each run, one
 
 The writes of 6 and 7 s were in the first 25 s of their loads. None in the last 75 s took more than 1.9 s.
 
+The machine's load average was 25 to 107 during these runs, so the load's duration is not comparable between them. Whether it has grown is open.
+
+## On an overloaded owner
+
+Three further runs with 1,024 shards and a version column did not commit. The causes are inferred from the errors and the code, and only the first has a test.
+
+| Run | Probable cause | Change |
+|---|---|---|
+| With a profiler: "no node serves shard" after 30 s | The owner often fetched more than 0.5 s late, and each such refusal counted toward the sender's timeout | A commit record waits 5 s for a silent owner. `commitsAlthoughOwnerIsOftenSilent` fails without it |
+| With a profiler: a node lost its lease | The 40 MiB had also limited the comparisons that run at once | At most 16 steps at a time |
+| With those two changes: no commit after 250 s | A preparation ended 400 ms after its last demand, while the record was sent again. The feed's rows were then flushed, and every step repeated | It lasts 2.5 s, and a shard that is behind still renews it. A refused record is repeated after 3 s instead of 1 s |
+
+One run with all three committed after 191 s, with the right rows. Its longest writes took 8.2 and 7.3 s in the first 25 s, and then 2.1 s. The longest lookup took 18.3 s, at the commit.
+
 ## Wrong guess
 
 An owner seemed not to need any entry before it starts. Its one flush then missed acknowledged rows, which four scripted tests showed. It now waits for the committed slots once.
@@ -45,4 +59,5 @@ An owner seemed not to need any entry before it starts. Its one flush then misse
 ## Limits
 
 - The shard's rows stay in its backlog until the commit, so a fast feed beside a long preparation can meet backpressure.
+- A preparation still starts again if its owner gets no demand for 2.5 s.
 - Queries wait while the shards are opened again, which now includes the replay.
