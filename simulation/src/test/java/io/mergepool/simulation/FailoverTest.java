@@ -153,6 +153,17 @@ class FailoverTest {
         }
     }
 
+    @DetectsRemoval(SafetyRule.PREFETCH_REQUIRES_LIVE_FILES)
+    void takesOverRowsMergedAfterPrefetch() {
+        script.upsertRows(1, 1, 2, 3);
+        prefetchShard();
+        script.upsertRows(2, 4);
+        script.compactFully();
+        simulator.waitForResult(script.owner.host.releaseShard(SHARD));
+
+        assertSuccessorServesAllRows();
+    }
+
     @Test
     void opensShardAgainIfMergeWasInstalledAfterPrefetch() {
         script.upsertRows(1, 1, 2, 3);
