@@ -99,6 +99,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [A node's CPU for each ingested row](ingest-cpu.md)
 - [A node's busiest thread, and its CPU for each row](node-cpu.md)
 - [A node's latency and CPU in the large sale](sale-latency.md)
+- [The large sale at multiplier 13](sale-at-13.md)
 - [The bytes that a sale moves through the store](store-bytes.md)
 - [The blob server's disk under a full sale](disk-priorities.md)
 - [Write latency in the flash sale](write-latency.md)

@@ -46,11 +46,15 @@ No write was refused, and no answer was wrong. The generator keeps its overdue b
 
 The second run also had 8 s at multiplier 26. From 10 s after them, the write p99 was 65 ms.
 
-The code has the first run's target and about the second's start; that combination was not run at full size. The target is close to the leader's delay at multiplier 13, so a limit that starts by mistake leaves a queue that
-drains slowly. That is why it does not start sooner. It did not start in either run of the unchanged workload at 13.
+24ca21f0 has the first run's target and about the second's start. The target is close to the leader's delay at multiplier 13, so a limit that starts by mistake leaves a queue that
+drains slowly. That is why it does not start sooner. It did not start in the first two runs of the unchanged workload at 13.
+
+**It then started in [two of three further runs](sale-at-13.md), and both failed.** On a quiet host it held the nodes at 1,475,000 rows/s for the rest of the sale, with a write p99 of 30 s; what started it was not recorded.
+While the host took 3.7 cores, it held them at 660,000 with half of their cores idle, presumably because steal time delays the probe at any write rate.
 
 ## Wrong guesses
 
+- A limit that starts by mistake would be rare. A controller must leave room above the highest passing rate, and stop when a lower limit does not lower the delay. This one does neither.
 - The first version had one token bucket with fair queueing. One write of a million rows then delayed every tenant for seconds.
 
 - A target of 1.5 ms seemed to leave room below the limit of 50 ms. Bursts of merges raise the p99 to twice that of the median second.
