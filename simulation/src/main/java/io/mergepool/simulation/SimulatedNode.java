@@ -151,7 +151,8 @@ final class SimulatedNode {
         }
         return host.handleLogRequest(request).thenApply(response -> {
             // An assembler returns a record without a check of its sender.
-            boolean isReturned = request.hasAssembledTerm() && response.hasRefusal();
+            boolean isReturned = request.hasAssembledTerm()
+                    && response.getRefusal().getMessage().contains("assembler has returned");
             simulator.checkInvariant(!isFenced || isReturned, Invariant.NO_APPEND_OF_REVOKED_NODE, () -> senderId);
             return response;
         });
@@ -164,7 +165,10 @@ final class SimulatedNode {
                 : host.checkLeaseExists(nodeId).thenApply(hasLease -> {
                     if (hasLease) {
                         memberIds.add(nodeId);
-                        var _ = host.checkLease(nodeId, false);
+                        // Node ids are random. A leader uses only the members whose lease it has read as assemblers.
+                        if (nodeId.hashCode() % 2 == 0) {
+                            var _ = host.checkLease(nodeId, false);
+                        }
                     }
                     return hasLease;
                 });

@@ -23,6 +23,7 @@ import io.mergepool.shard.wal.LogConfiguration;
 import io.mergepool.shard.wal.SlotCodec;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.testsupport.DetectsRemoval;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,6 +55,7 @@ class SlotAssemblyTest {
     private SimulatedNode assembler;
     private long nextId;
     private int slotReadCount;
+    private boolean isStoreStalled;
 
     @BeforeEach
     void startNodes() {
@@ -72,6 +74,9 @@ class SlotAssemblyTest {
             }
             if (request.key().contains("/slots/")) {
                 writersBySlotKey.put(request.key(), request.processName());
+            }
+            if (isStoreStalled) {
+                return SimulatedBucket.Fault.HOLD;
             }
             return request.processName().equals("assembler") ? assemblerFault : SimulatedBucket.Fault.NONE;
         });
@@ -305,6 +310,50 @@ class SlotAssemblyTest {
                 .isEqualTo(10);
         assertThat(writersBySlotKey).doesNotContainValue("first");
         assertRowsAreLoggedOnce();
+    }
+
+    @Test
+    void longStallOfStoreExcludesOnlyOneAssembler() {
+        List<String> names = List.of("assembler", "second", "third");
+        for (String name : names.subList(1, 3)) {
+            script.startNode(name);
+            writeUntilAssembledBy(name);
+        }
+        isStoreStalled = true;
+        CompletableFuture<Void> commits = commitConcurrently(10);
+        simulator.advanceTime(Duration.ofMillis(3800));
+        isStoreStalled = false;
+        bucket.releaseHeldRequests();
+        simulator.waitForResult(commits);
+
+        writersBySlotKey.clear();
+        for (int index = 0; index < 10; index++) {
+            simulator.waitForResult(commitConcurrently(6));
+            simulator.advanceTime(Duration.ofMillis(200));
+        }
+
+        assertThat(names).filteredOn(writersBySlotKey::containsValue).hasSize(2);
+        assertRowsAreLoggedOnce();
+    }
+
+    @Test
+    @ExpectedFailure("The leader starts a new term, in which every earlier snapshot conflicts")
+    void statementOutlastsFailedAssembler() {
+        CommitRequest.Builder statement = leader
+                .writer
+                .createRequest(Map.of(SHARD, BatchCodec.encode(script.createUpserts(2, 10_000))), null)
+                .toBuilder();
+        statement
+                .getReadSetBuilder()
+                .setPosition(simulator.waitForResult(leader.host.readCommitPosition(0)))
+                .setStatementId(1);
+        simulator.waitForResult(commitConcurrently(4));
+        assemblerFault = SimulatedBucket.Fault.HOLD;
+        simulator.waitForResult(commitConcurrently(4));
+
+        Throwable error = simulator.waitForResult(leader.host.commitRecord(0, statement.build(), _ -> {}).handle((_, failure) -> failure));
+
+        assertThat(error).isNull();
     }
 
     @Test

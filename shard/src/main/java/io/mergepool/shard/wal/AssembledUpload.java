@@ -116,7 +116,11 @@ final class AssembledUpload {
         }
     }
 
+    /** A stall of the store or of this node's link fails every slot in flight, so only the first failure excludes its assembler. */
     private void restartTerm(String cause) {
+        if (term.isRestarting()) {
+            return;
+        }
         LOGGER.warn(
                 "Starting a new term of log stream {}: the assembler {} of slot {} {}",
                 term.streamIndex,

@@ -35,6 +35,8 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * This node as an assembler of one term: it proposes the blind writes that senders give it to the leader, uploads the slots that the
@@ -56,6 +58,7 @@ final class SlotAssembler {
         }
     }
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(SlotAssembler.class);
     /** In record_bytes. */
     private static final long TARGET_PROPOSAL_BYTES = 4L << 20;
 
@@ -254,7 +257,12 @@ final class SlotAssembler {
     /** A failure closes this assembler: it has lost the leader, or the term has ended. */
     private <T> void handleResult(CompletableFuture<T> future, Consumer<T> handler) {
         var _ = future.whenComplete((value, error) -> loop.execute(() -> {
-            if (error != null) {
+            if (error != null && !isClosed) {
+                LOGGER.info(
+                        "Stopped assembling slots of log stream {} in term {}: {}",
+                        streamIndex,
+                        term.getTerm(),
+                        HostContext.unwrapError(error).toString());
                 close();
             } else if (!isClosed) {
                 handler.accept(value);

@@ -97,7 +97,7 @@ final class LostCacheWriteTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void refusesStoredObjectOfAnotherFile(boolean hasMetadataChecksum) {
-        saltSeed = OptionalInt.of(1);
+        saltSeed = hasMetadataChecksum ? OptionalInt.of(1) : OptionalInt.empty();
         FileMetadata otherFile = storeFile("other", FIRST_KEY + (1L << 40), true);
         FileMetadata.Builder file = storeFile("own", FIRST_KEY, true).toBuilder();
         bucket.put(
