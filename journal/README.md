@@ -27,6 +27,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [Version column](version-column.md)
 - [The commit log on separate machines](commit-log-at-scale.md)
 - [Where the sale's time goes at full size](time-at-full-size.md)
+- [Taking a busy stream's rows off its leader](slot-assemblers.md)
 
 ## Ownership and failover
 

@@ -14,7 +14,14 @@ c9f7edbc and d615a3a4 ran alternately on one otherwise idle machine of 32 cores.
 | CPU-seconds per million rows: nodes, executors, blob servers | 6.30, 2.16, 1.04 | 7.41, 2.18, 1.17 |
 | Peak backlog, rows | 661,000 | 906,000 |
 
-This pair neither shows nor excludes a regression. c9f7edbc has also missed the limits when the host took 386 s, at multiplier 9.
+Two more pairs compared c9f7edbc with 84c9f396:
+
+| Seed | c9f7edbc: result; write p99, ms; nodes' CPU-seconds per million rows; CPU-seconds that the host took | 84c9f396 |
+|---|---|---|
+| 61011 | Passed; 100; 6.46; 392 | Passed; 99; 6.31; 3 |
+| 61012 | **Failed**; 1,671; 6.80; 58 | Passed; 97; 6.58; 7 |
+
+The pairs neither show nor exclude a regression. c9f7edbc has also missed the limits when the host took 386 s, at multiplier 9.
 
 ## Small requests
 

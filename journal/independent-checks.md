@@ -12,8 +12,11 @@ Each check was made by a model tester who had written none of the code, on real 
 | f386b5cf | The fixes of stored objects and bulk admission, with upgrades from 0.2.0 to 0.4.0 | 0 | 1 | 0 | 1 |
 | 18102d4c | The second fixes of values, `load` and cancellation; an outdated catalog replica | 2 | 0 | 1 | 1 |
 | 18102d4c | The fixes of memory, on nodes and executors | 0 | 0 | 0 | 0 |
+| cd3019b5 | Assemblers and the leader's lease, with 180,000 operations under 88 faults | 0 | 0 | 2 | 2 |
+| f5b2e8dc | The short lease, handovers, slow uploads, and writes beside a bulk commit | 0 | 0 | 0 | 0 |
 
-No check has yet covered the fixes of partition drops, of the variance of decimals, of `COPY`'s timeout, or those of the last two finds in values and `load`.
+The second of those checks forced only about five faults under a short lease, and only read the write throttle, the Java client's changes and the blob server's. Neither had three blob servers or several streams.
+No check has yet covered the inference of date parameters, the leader's fair queues, the fixes of partition drops, of the variance of decimals, of `COPY`'s timeout, or those of the last two finds in values and `load`.
 
 ## Leads
 
@@ -27,6 +30,11 @@ Seen once or read, and not reproduced.
 - Another tenant's feed may evict conflict hashes, and cause a spurious 40001.
 - `table verify` may report a store outage as a damaged file. `compact --wait` may return before a partition drop is flushed.
 - A handover longer than 15 s may skip the grace period of SIGTERM. An aborted bulk commit may delete staged files that an executor still reads.
+- `OwnerUploadMonitor` may count delayed probes of an earlier slow period, and so declare a slow node healthy. Beside a restarting peer, a slow node stopped writes for 12 to 15 s.
+- With heaps of 768 MiB and an overload, most rows bypassed the assemblers. No metric counts the records that they return.
+- A node with a lastingly slow link to the store may become an assembler again each minute, and stall writes for 3 s.
+- Of 900 seeds of a simulation with many more bulk commits, 7 failed: four without progress, one with a leaked staged file, one with a read of a deleted file, and one with other rows after the harness's tombstone retention. None is diagnosed.
+- Seed 559 at da4b575e made no progress. Later traces differ.
 - pgjdbc's `autosave=always` reaches the limit of 1,000 savepoints.
 - Seed 1258 at 68f4a6a6 found the stream's record absent. Two bugs of the record's copy were fixed afterwards, but later traces differ.
 

@@ -111,3 +111,19 @@ Independent model testers judged these from their diffs, and ran none of the tes
 
 Four weaker ones have been restored, and only the first two of those restorations were reviewed: `DIGIT_LIMIT_ERROR`, the expressions of the deleted exponent test (`ExactValuesTest`), the stored rows of
 format version 1 (`LegacyRepeatTest`), and a confirmed cancellation (`RunningStatementTest`). The new phase in `ScenarioSequenceTest` has had no review.
+
+## From 810c906e to 75bb5450
+
+An independent model tester judged every changed test from its diff, and ran none. All but these are as strict or stricter.
+
+| Change | Verdict |
+|---|---|
+| 014592ea `LostCacheWriteTest.refusesStoredObjectOfAnotherFile` | It had lost its unsalted file. Restored |
+| 80d783b2 `SimulatedNode`: refusals of an assembler were exempt from `NO_APPEND_OF_REVOKED_NODE` | Narrowed to an assembler's return of a record |
+| 80d783b2 `SimulatedNode`: a receiver reads a peer's lease at its first call | More lenient. It now does so for half of the peers |
+| bfb4329e `BucketChecker` compares a bulk commit's rows once its overlap is flushed | Necessary, and **slightly weaker:** no seed has to reach that, and 3 of 400 did |
+| 8347bd35 `BodyStoreTest.completesShortWriteWhileLongOnesBlockAllTheirThreads` deleted | **Its property is gone:** three hung large writes now block a short one. `BulkIoQueueTest` checks only the queue's order |
+| 6e38bee7 `RandomScenarioTest`: the expected events may occur in 600 seeds instead of 150 | Formally weaker. Every further seed is checked too |
+| e2282469 `SimulatedStatement` releases its priority after a failure | More lenient, and what a node does |
+
+The three restorations have had no review.

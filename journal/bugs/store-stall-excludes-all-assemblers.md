@@ -6,6 +6,6 @@
 
 **Cause.** Every slot in flight timed out before the term had ended, and each timeout excluded its assembler.
 
-**Fix.** Only the first failure of a term excludes a node. A group of four has no spare candidate, and still goes without assemblers for that minute.
+**Fix.** Only the first failure of a term excludes a node.
 
 **Test.** `SlotAssemblyTest.longStallOfStoreExcludesOnlyOneAssembler`.

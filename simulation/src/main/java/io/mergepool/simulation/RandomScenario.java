@@ -104,7 +104,7 @@ final class RandomScenario {
                 1 << 20,
                 simulator.drawMillis(500, 15_000),
                 simulator.drawElement(List.of(32L << 10, 256L << 10, Long.MAX_VALUE)),
-                new LogConfiguration.Assembly(simulator.drawElement(List.of(1L, 1L, 2000L, Long.MAX_VALUE)), 1));
+                new LogConfiguration.Assembly(simulator.drawElement(List.of(1L, 1L, 2000L, Long.MAX_VALUE)), 1, 1));
         JobConfiguration defaults = JobConfiguration.DEFAULT;
         JobConfiguration jobs = new JobConfiguration(
                 defaults.attemptLease(),

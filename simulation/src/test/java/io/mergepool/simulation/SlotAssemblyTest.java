@@ -59,11 +59,15 @@ class SlotAssemblyTest {
 
     @BeforeEach
     void startNodes() {
-        script.assembly = new LogConfiguration.Assembly(1, 1);
+        script.assembly = new LogConfiguration.Assembly(1, 1, 1);
         script.restartOwner();
         leader = script.owner;
         assembler = script.startNode("assembler");
-        bucket.setFaultScript(request -> {
+        bucket.setFaultScript(this::recordRequest);
+        writeUntilAssembledBy("assembler");
+    }
+
+    private SimulatedBucket.Fault recordRequest(SimulatedBucket.Request request) {
             if (request.operation() == SimulatedBucket.Operation.GET
                     && request.key().contains("/slots/")) {
                 slotReadCount++;
@@ -79,8 +83,13 @@ class SlotAssemblyTest {
                 return SimulatedBucket.Fault.HOLD;
             }
             return request.processName().equals("assembler") ? assemblerFault : SimulatedBucket.Fault.NONE;
-        });
-        writeUntilAssembledBy("assembler");
+    }
+
+    private void releaseHeldRequests() {
+        isStoreStalled = false;
+        assemblerFault = SimulatedBucket.Fault.NONE;
+        bucket.releaseHeldRequests();
+        bucket.setFaultScript(this::recordRequest);
     }
 
     private void writeUntilAssembledBy(String nodeName) {
@@ -194,6 +203,29 @@ class SlotAssemblyTest {
     }
 
     @Test
+    void groupGetsAssemblersOnlyAtItsMinimumSize() {
+        script.assembly = new LogConfiguration.Assembly(1, 1, 3);
+        script.restartOwner();
+        leader = script.owner;
+        writersBySlotKey.clear();
+        for (int index = 0; index < 10; index++) {
+            simulator.waitForResult(leader.host.refreshLiveNodes());
+            simulator.waitForResult(commitNewRows(1, null));
+            simulator.advanceTime(Duration.ofMillis(200));
+        }
+        assertThat(writersBySlotKey.values()).containsOnly("first");
+
+        script.startNode("third");
+        for (int index = 0; index < 10; index++) {
+            simulator.waitForResult(leader.host.refreshLiveNodes());
+            simulator.waitForResult(commitNewRows(1, null));
+            simulator.advanceTime(Duration.ofMillis(200));
+        }
+
+        assertThat(writersBySlotKey.values()).containsAnyOf("assembler", "third");
+    }
+
+    @Test
     void nextLeaderAndOwnerRecoverAssembledSlots() {
         simulator.waitForResult(commitConcurrently(30));
 
@@ -259,7 +291,7 @@ class SlotAssemblyTest {
         }
 
         assertThat(measureLatency(commits)).isLessThan(Duration.ofSeconds(3));
-        bucket.releaseHeldRequests();
+        releaseHeldRequests();
         assembler.process.resume();
         simulator.waitForResult(commitConcurrently(10));
         assertThat(readSlotsOf("first")).isNotEmpty();
@@ -274,7 +306,7 @@ class SlotAssemblyTest {
         assertThat(measureLatency(commitConcurrently(10))).isLessThan(Duration.ofSeconds(5));
 
         assertThat(measureLatency(commitConcurrently(10))).isLessThan(Duration.ofSeconds(1));
-        bucket.releaseHeldRequests();
+        releaseHeldRequests();
         assertRowsAreLoggedOnce();
     }
 
@@ -299,8 +331,7 @@ class SlotAssemblyTest {
         assemblerFault = SimulatedBucket.Fault.HOLD;
         CompletableFuture<Void> commits = commitConcurrently(10);
         simulator.advanceTime(Duration.ofSeconds(2));
-        assemblerFault = SimulatedBucket.Fault.NONE;
-        bucket.releaseHeldRequests();
+        releaseHeldRequests();
 
         simulator.waitForResult(commits);
 
@@ -322,8 +353,7 @@ class SlotAssemblyTest {
         isStoreStalled = true;
         CompletableFuture<Void> commits = commitConcurrently(10);
         simulator.advanceTime(Duration.ofMillis(3800));
-        isStoreStalled = false;
-        bucket.releaseHeldRequests();
+        releaseHeldRequests();
         simulator.waitForResult(commits);
 
         writersBySlotKey.clear();

@@ -40,6 +40,10 @@ final class AssemblerCandidates {
         this.members = members;
     }
 
+    int getMemberCount() {
+        return members.get().size();
+    }
+
     void excludeNode(String nodeId) {
         exclusionNanosByNodeId.put(nodeId, clock.getAsLong());
     }

@@ -96,7 +96,9 @@ final class AssemblerSelection {
         double load = bytesPerSecond / assembly.bytesPerSecond();
         boolean isActive = list.getAssemblersCount() > 0;
         double threshold = (assembly.minAssemblerCount() - 0.5) / (isActive ? HYSTERESIS_FACTOR : 1);
-        if (load < threshold || term.findRefusal().isPresent()) {
+        int maxCount = Math.min(
+                MAX_ASSEMBLER_COUNT, term.assemblerCandidates.getMemberCount() / assembly.membersPerAssembler());
+        if (load < threshold || maxCount < assembly.minAssemblerCount() || term.findRefusal().isPresent()) {
             return List.of();
         }
         long count = Math.clamp(
@@ -106,7 +108,7 @@ final class AssemblerSelection {
         List<LogPeer> assemblers = term.assemblerCandidates.selectAssemblers(
                 term.streamIndex,
                 list.getAssemblersList(),
-                Math.clamp(count, assembly.minAssemblerCount(), MAX_ASSEMBLER_COUNT));
+                Math.clamp(count, assembly.minAssemblerCount(), maxCount));
         return assemblers.size() < assembly.minAssemblerCount() ? List.of() : assemblers;
     }
 

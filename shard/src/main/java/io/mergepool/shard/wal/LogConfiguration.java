@@ -25,9 +25,11 @@ public record LogConfiguration(
     /**
      * @param bytesPerSecond the load that one assembler is meant to take at most
      * @param minAssemblerCount a leader that needs or finds fewer takes all rows itself
+     * @param membersPerAssembler limits the assemblers to a part of the group. A smaller group has no idle CPUs for them, and loses
+     *     more than its leader gains: see journal/slot-assemblers.md
      */
-    public record Assembly(long bytesPerSecond, int minAssemblerCount) {
-        public static final Assembly DEFAULT = new Assembly(16L << 20, 3);
+    public record Assembly(long bytesPerSecond, int minAssemblerCount, int membersPerAssembler) {
+        public static final Assembly DEFAULT = new Assembly(16L << 20, 3, 4);
     }
 
     public static final LogConfiguration DEFAULT = new LogConfiguration(
