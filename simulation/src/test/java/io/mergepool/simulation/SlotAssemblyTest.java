@@ -68,21 +68,21 @@ class SlotAssemblyTest {
     }
 
     private SimulatedBucket.Fault recordRequest(SimulatedBucket.Request request) {
-            if (request.operation() == SimulatedBucket.Operation.GET
-                    && request.key().contains("/slots/")) {
-                slotReadCount++;
-            }
-            if (request.operation() != SimulatedBucket.Operation.PUT
-                    || !request.key().contains("/wal/")) {
-                return SimulatedBucket.Fault.NONE;
-            }
-            if (request.key().contains("/slots/")) {
-                writersBySlotKey.put(request.key(), request.processName());
-            }
-            if (isStoreStalled) {
-                return SimulatedBucket.Fault.HOLD;
-            }
-            return request.processName().equals("assembler") ? assemblerFault : SimulatedBucket.Fault.NONE;
+        if (request.operation() == SimulatedBucket.Operation.GET
+                && request.key().contains("/slots/")) {
+            slotReadCount++;
+        }
+        if (request.operation() != SimulatedBucket.Operation.PUT
+                || !request.key().contains("/wal/")) {
+            return SimulatedBucket.Fault.NONE;
+        }
+        if (request.key().contains("/slots/")) {
+            writersBySlotKey.put(request.key(), request.processName());
+        }
+        if (isStoreStalled) {
+            return SimulatedBucket.Fault.HOLD;
+        }
+        return request.processName().equals("assembler") ? assemblerFault : SimulatedBucket.Fault.NONE;
     }
 
     private void releaseHeldRequests() {
@@ -205,8 +205,11 @@ class SlotAssemblyTest {
     @Test
     void groupGetsAssemblersOnlyAtItsMinimumSize() {
         script.assembly = new LogConfiguration.Assembly(1, 1, 3);
+        assembler.process.kill();
         script.restartOwner();
         leader = script.owner;
+        script.waitUntil(() -> leader.host.getLiveNodes().size() == 1);
+        script.startNode("second");
         writersBySlotKey.clear();
         for (int index = 0; index < 10; index++) {
             simulator.waitForResult(leader.host.refreshLiveNodes());
@@ -222,7 +225,7 @@ class SlotAssemblyTest {
             simulator.advanceTime(Duration.ofMillis(200));
         }
 
-        assertThat(writersBySlotKey.values()).containsAnyOf("assembler", "third");
+        assertThat(writersBySlotKey.values()).containsAnyOf("second", "third");
     }
 
     @Test
@@ -381,7 +384,8 @@ class SlotAssemblyTest {
         assemblerFault = SimulatedBucket.Fault.HOLD;
         simulator.waitForResult(commitConcurrently(4));
 
-        Throwable error = simulator.waitForResult(leader.host.commitRecord(0, statement.build(), _ -> {}).handle((_, failure) -> failure));
+        Throwable error = simulator.waitForResult(
+                leader.host.commitRecord(0, statement.build(), _ -> {}).handle((_, failure) -> failure));
 
         assertThat(error).isNull();
     }

@@ -98,7 +98,9 @@ final class AssemblerSelection {
         double threshold = (assembly.minAssemblerCount() - 0.5) / (isActive ? HYSTERESIS_FACTOR : 1);
         int maxCount = Math.min(
                 MAX_ASSEMBLER_COUNT, term.assemblerCandidates.getMemberCount() / assembly.membersPerAssembler());
-        if (load < threshold || maxCount < assembly.minAssemblerCount() || term.findRefusal().isPresent()) {
+        if (load < threshold
+                || maxCount < assembly.minAssemblerCount()
+                || term.findRefusal().isPresent()) {
             return List.of();
         }
         long count = Math.clamp(
@@ -106,9 +108,7 @@ final class AssemblerSelection {
                 Math.round(SPARE_CAPACITY_FACTOR * load),
                 Math.round(SPARE_CAPACITY_FACTOR * HYSTERESIS_FACTOR * load));
         List<LogPeer> assemblers = term.assemblerCandidates.selectAssemblers(
-                term.streamIndex,
-                list.getAssemblersList(),
-                Math.clamp(count, assembly.minAssemblerCount(), maxCount));
+                term.streamIndex, list.getAssemblersList(), Math.clamp(count, assembly.minAssemblerCount(), maxCount));
         return assemblers.size() < assembly.minAssemblerCount() ? List.of() : assemblers;
     }
 
