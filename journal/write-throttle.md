@@ -1,5 +1,7 @@
 # Writes yield to queries on overloaded CPUs
 
+**Not kept.** It made a passing rate fail. 24ca21f0 has its code. Writes that saturate the CPUs still delay queries.
+
 ## Problem
 
 Nothing limited writes before the CPUs did. In `flash-sale-large.json` at multiplier 13, lookups had a p99 of 28 to 40 ms while the nodes used 9 of their 12 cores, and 90 to 120 ms
@@ -13,7 +15,7 @@ at 11.3. A copy with half the cores, on a slower machine (Intel Xeon at 2.8 GHz)
 | A smaller window at the leader | Not built. A limit on bytes in flight ties the rate to the store's latency, and each record would take a second round trip |
 | Ingest on threads with a lower priority | Not built. [Threads of their own](sale-latency.md#not-kept) gained at most 10%, and a lookup waits for the publication of rows too |
 | Control by the lookups' own latency | Not built. A cold cache or a slow link would throttle writes for nothing |
-| **A rate limit on the receiving node, controlled by the delay of an empty task** | Chosen. It needs no message |
+| **A rate limit on the receiving node, controlled by the delay of an empty task** | Built, and removed. It needs no message |
 
 ## The target delay
 

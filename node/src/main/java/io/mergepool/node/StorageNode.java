@@ -39,7 +39,6 @@ import io.mergepool.node.routing.LocalShardOwner;
 import io.mergepool.node.routing.Peers;
 import io.mergepool.node.routing.RemoteShardOwner;
 import io.mergepool.node.routing.ShardRouter;
-import io.mergepool.node.routing.WriteThrottle;
 import io.mergepool.node.rpc.CallExecutors;
 import io.mergepool.node.rpc.ElasticThreadPool;
 import io.mergepool.node.rpc.Futures;
@@ -255,20 +254,8 @@ final class StorageNode implements Incarnation {
                         backgroundThreads)
                 .schedulePass();
         catalog.addChangeListener(snapshot -> cacheEraser.handleCatalogChange(snapshot.getMessage()));
-        Executor anyNetworkThread = task -> networkThreads.selectThread().execute(task);
-        WriteThrottle writeThrottle = new WriteThrottle(
-                controlLoop,
-                List.of(anyNetworkThread, leaderLoop, shardLoop, workerThreads),
-                queryEngine::getStartedFragmentCount,
-                Runtime.getRuntime().availableProcessors(),
-                registry);
         warehouse = new GroupWarehouse(
-                catalog,
-                tenants,
-                tables,
-                router,
-                new BatchRouter(catalog, host, router, writeThrottle, requestThreads),
-                host);
+                catalog, tenants, tables, router, new BatchRouter(catalog, host, router, requestThreads), host);
         sql = new FlightSqlService(
                 warehouse,
                 new GroupQueryRunner(queryEngine, catalog, tenantName -> {

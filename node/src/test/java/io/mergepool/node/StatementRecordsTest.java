@@ -148,7 +148,7 @@ class StatementRecordsTest {
                         .toList();
 
         CompletableFuture<CommitOutcome> outcome = new BatchRouter(
-                        node.getCatalog(), hostWithLostResponse, null, null, Runnable::run)
+                        node.getCatalog(), hostWithLostResponse, null, Runnable::run)
                 .commitRecord(
                         caller,
                         writes,

@@ -59,13 +59,8 @@ public final class BatchRouter {
     private final ShardRouter ownerRouter;
     private final OperationWindows shardBatchWindows;
     private final OperationWindows byteWindows;
-    private final WriteThrottle throttle;
-    private final Executor executor;
 
-    public BatchRouter(
-            Catalog catalog, ShardHost host, ShardRouter ownerRouter, WriteThrottle throttle, Executor executor) {
-        this.throttle = throttle;
-        this.executor = executor;
+    public BatchRouter(Catalog catalog, ShardHost host, ShardRouter ownerRouter, Executor executor) {
         this.byteWindows = new OperationWindows(MAX_RUNNING_LARGE_BATCH_BYTES, executor);
         this.shardBatchWindows = new OperationWindows(MAX_RUNNING_SHARD_BATCH_COUNT, executor);
         this.catalog = catalog;
@@ -219,37 +214,16 @@ public final class BatchRouter {
                 .exceptionally(error -> {
                     throw convertError(tables, GrpcErrors.toMergepoolException(error));
                 });
-        int batchCount = countBatches(request);
-        if (batchCount == 0) {
-            return commit.get();
-        }
-        Supplier<CompletableFuture<CommitOutcome>> commitInWindow = () -> sizeBytes > MAX_SMALL_BATCH_BYTES
-                ? byteWindows.runRequest(tenantName, sizeBytes, commit)
-                : shardBatchWindows.runRequest(tenantName, batchCount, commit);
-        long rowCount = countRows(request);
-        // A statement that waited would conflict more often.
-        return rowCount == 0 || request.hasReadSet()
-                ? commitInWindow.get()
-                : OperationWindows.startAfterAdmission(
-                        throttle.admitWrite(tenantName, rowCount, sizeBytes), commitInWindow, executor);
-    }
-
-    private static int countBatches(CommitRequest request) {
         int batchCount = 0;
         for (TableWrite write : request.getWritesList()) {
             batchCount += write.getBatchesCount();
         }
-        return batchCount;
-    }
-
-    private static long countRows(CommitRequest request) {
-        long rowCount = 0;
-        for (TableWrite write : request.getWritesList()) {
-            for (ShardBatch batch : write.getBatchesList()) {
-                rowCount += batch.getRowCount();
-            }
+        if (batchCount == 0) {
+            return commit.get();
         }
-        return rowCount;
+        return sizeBytes > MAX_SMALL_BATCH_BYTES
+                ? byteWindows.runRequest(tenantName, sizeBytes, commit)
+                : shardBatchWindows.runRequest(tenantName, batchCount, commit);
     }
 
     /** Throws NOT_FOUND if one of {@code tables} is dropped, unless the record may have been logged before that. */

@@ -25,14 +25,8 @@ final class OperationWindows {
 
     /** Starts {@code request} once the tenant's window has room, unless the current call is cancelled by then. */
     <T> CompletableFuture<T> runRequest(String tenantName, int weight, Supplier<CompletableFuture<T>> request) {
-        return startAfterAdmission(permits.acquirePermits(tenantName, weight), request, executor)
-                .whenComplete((_, _) -> permits.releasePermits(tenantName, weight));
-    }
-
-    /** Starts {@code request} on {@code executor} if it has to wait, unless the current call is cancelled by then. */
-    static <T> CompletableFuture<T> startAfterAdmission(
-            CompletableFuture<Void> admission, Supplier<CompletableFuture<T>> request, Executor executor) {
-        return admission.isDone() && !admission.isCompletedExceptionally()
+        CompletableFuture<Void> admission = permits.acquirePermits(tenantName, weight);
+        CompletableFuture<T> result = admission.isDone()
                 ? Futures.startOperation(request)
                 : admission.thenComposeAsync(
                         _ -> {
@@ -42,5 +36,6 @@ final class OperationWindows {
                             return request.get();
                         },
                         Context.current().fixedContextExecutor(executor));
+        return result.whenComplete((_, _) -> permits.releasePermits(tenantName, weight));
     }
 }

@@ -46,7 +46,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -99,7 +98,6 @@ public final class QueryEngine implements AutoCloseable {
     private final Map<Long, Registration> registrationsByQueryId = new ConcurrentHashMap<>();
     private final Set<RunningStatement> statements = ConcurrentHashMap.newKeySet();
     private final PeerLinkTracker peerLinks = new PeerLinkTracker();
-    private final LongAdder startedFragmentCount = new LongAdder();
 
     /** @param planExecutors by tenant name; gives each fragment from another node a thread that may block */
     public QueryEngine(
@@ -117,11 +115,6 @@ public final class QueryEngine implements AutoCloseable {
         this.scheduler = new TaskScheduler(threadCount, memory::isHeapNearlyFull);
         this.caches = new QueryCaches(pageCache, new SummaryCache(memory));
         this.metrics = new QueryMetrics(registry, registrationsByQueryId::size);
-    }
-
-    /** Returns the number of query attempts in which this node has taken part. */
-    public long getStartedFragmentCount() {
-        return startedFragmentCount.sum();
     }
 
     /**
@@ -345,7 +338,6 @@ public final class QueryEngine implements AutoCloseable {
             MemoryReservation reservation,
             @Nullable QueryOptions options,
             IntFunction<QueryLink> connector) {
-        startedFragmentCount.increment();
         String tenantName = message.getTenantName();
 
         TaskGroup tasks = new TaskGroup(
