@@ -72,6 +72,26 @@ The times of runs 4 and 7 are from the first 20 s of the sale, before the kill. 
 
 Every batch has rows for every node, so all nodes finish together. A row is installed 3.0 s after its arrival, and the highest backlog was a fifth of the bound.
 
+## Small groups
+
+Assemblers first started in groups of four. `flash-sale.json` has six nodes of two cores. It ran with a short sale and no events, on 32 Intel Xeon cores at 2.8 GHz, beside small builds or tests. The nodes' compilers
+were busy for most of each run, and 0.4.0 did worse at the lower rate than at the higher, so these are rough. These are all the full-size runs, in their order. All failed the limits, and no answer was wrong.
+
+| Build | Offered rows/s | Sale, s | Rows/s | Worst p99 of write; lookup, ms | Failed attempts |
+|---|---|---|---|---|---|
+| Assemblers, with the throttle | 960,000 | 75 | 505,000 | 59,277; 343 | 9,231 |
+| 0.4.0 | 960,000 | 75 | 963,000 | 1,596; 132 | 0 |
+| No assemblers, with the throttle | 960,000 | 45 | 808,000 | 17,924; 74 | 0 |
+| Assemblers, with the throttle | 960,000 | 45 | 555,000 | 33,849; 212 | 640 |
+| No assemblers, with the throttle | 720,000 | 45 | 624,000 | 17,662; 142 | 3,821 |
+| 0.4.0 | 720,000 | 45 | 625,000 | 10,617; 465 | 0 |
+| db5f1bee: neither | 960,000 | 45 | 964,000 | 6,246; 579 | 811 |
+
+Assemblers took less in both comparisons, as they did in a tester's group of five with saturated CPUs: 34 to 45 MB/s against 61. They move work to nodes that must have CPU time to spare, and compile its code there. So they are now at most a
+quarter of a group, which needs twelve nodes. Groups of 7 to 47 nodes were not timed. A pair of runs on nodes of one core collapsed with and without assemblers.
+
+The failed attempts came in the first seconds, when a cold node did not answer the client's probe. 0.4.0 had none. Whether the client's further connections or its earlier failover cause them is open.
+
 ## What stands in the way
 
 - **The rate breaks at about 2.0M, on latency.** No machine is saturated. A write takes about 190 ms with the client's part, and each writer has 200 ms for a batch, so its queue drains slowly. That queue is the write p99.
