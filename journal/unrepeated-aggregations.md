@@ -96,3 +96,7 @@ These runs are no evaluation: writes exceeded the workload's p99 limit on both n
 | Unrepeated aggregate, ratio to the baseline | 1.48, 1.05, 1.46 | 1.06, 1.10, 1.56 |
 
 Writes have not become slower in this test. Both commits miss the 10% promise.
+
+## Second evaluation, at 9ef474eb
+
+Question for separate machines: does the promise hold after the changes of 0.3.0, 0.4.0 and the work on the sale? Ten pairs on one machine take 90 minutes and share its disk, so each pair gets a machine of 8 cores. One more machine profiles both arms.
