@@ -1,11 +1,11 @@
-# The rerun of a script stops at a query that the first run passed (open)
+# The rerun of a script stopped at a query that the first run passed
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_clients/sql_rerun_stops_at_earlier_query`).
 
-**How it showed:** A script queries a table and then renames it. Every rerun with the same `--producer-id` fails at that query.
+**How it showed:** A script queries a table and then renames it. Every rerun with the same `--producer-id` failed at that query.
 
 **Cause:** `StatementRunner` repeats each query against the schema that later statements have changed.
 
-**Attempts:** None yet. It could continue after a failed query whose batch number is below the producer's last.
+**Fix:** It skips, with a note, a failed query whose batch number is below the producer's last. If the script ends before that number, it was no rerun, and the command fails with the query's error.
 
-**Test:** `@ExpectedFailure`: `UserCommandsTest.rerunOfScriptPassesQueryOfRenamedTable`.
+**Test:** `UserCommandsTest.rerunOfScriptPassesQueryOfRenamedTable`.

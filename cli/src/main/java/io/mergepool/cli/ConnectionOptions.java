@@ -50,6 +50,11 @@ final class ConnectionOptions {
 
     /** @param tenantName selects the token of a local cluster; a remote one knows the tenant from the token */
     MergepoolClient connectAsTenant(@Nullable String tenantName) throws IOException {
+        // The node ends a statement or load at its query timeout, and probes detect a node that has failed.
+        return connectWithTenantToken(tenantName).withResponseTimeout(Duration.ofNanos(Long.MAX_VALUE));
+    }
+
+    private MergepoolClient connectWithTenantToken(@Nullable String tenantName) throws IOException {
         LocalCluster cluster = openLocalCluster(Role.STORAGE_NODE);
         if (cluster == null) {
             return connectToRemoteCluster();

@@ -65,7 +65,8 @@ final class SqlCommand implements Callable<Integer> {
         PrintWriter errors = spec.commandLine().getErr();
         try (MergepoolClient client =
                 connection.connectAsTenant(tenantName).withRetryListener(new RetryReporter(errors::println))) {
-            StatementRunner runner = new StatementRunner(client, output, producerId, new AtomicLong(batchNumber));
+            StatementRunner runner =
+                    new StatementRunner(client, output, errors, producerId, new AtomicLong(batchNumber));
             if (script != null) {
                 runner.runScript(new StringReader(script), format.getFormat());
             } else if (ProgressBar.isInteractive()) {

@@ -3,31 +3,79 @@ package io.mergepool.cli;
 import io.mergepool.cli.StatementSplitter.Statement;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.client.QueryResult;
+import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.sql.parse.SqlTokenizer;
+import io.mergepool.sql.parse.Token;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Reader;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.arrow.vector.types.pojo.Field;
 
 /** Runs SQL statements under consecutive batch numbers and streams their results to the output. */
-record StatementRunner(MergepoolClient client, PrintWriter output, String producerId, AtomicLong nextBatchNumber) {
+record StatementRunner(
+        MergepoolClient client, PrintWriter output, PrintWriter errors, String producerId, AtomicLong nextBatchNumber) {
     private static final int READ_BUFFER_LENGTH = 8192;
 
-    /** Runs the statements in {@code script} in order and stops at the first error. */
+    /** The errors that the later changes of a script can cause in its query. */
+    private static final Set<ErrorCode> RERUN_ERROR_CODES =
+            Set.of(ErrorCode.NOT_FOUND, ErrorCode.INVALID_ARGUMENT, ErrorCode.QUERY_LIMIT_EXCEEDED);
+
+    /** @param lastBatchNumber that of the producer's last change, which is above the query's */
+    private record SkippedQuery(MergepoolException error, long lastBatchNumber) {}
+
+    /** Runs the statements in {@code script} in order and stops at the first error, except that of a query which an earlier run has passed. */
     void runScript(Reader script, OutputFormat format) throws IOException {
         StatementSplitter splitter = new StatementSplitter();
         char[] buffer = new char[READ_BUFFER_LENGTH];
-        for (int length = script.read(buffer); length >= 0; length = script.read(buffer)) {
-            for (Statement statement : splitter.addText(new String(buffer, 0, length))) {
-                runStatement(statement, format);
+        Optional<SkippedQuery> firstSkippedQuery = Optional.empty();
+        for (int length = 0; length >= 0; ) {
+            length = script.read(buffer);
+            for (Statement statement : length >= 0
+                    ? splitter.addText(new String(buffer, 0, length))
+                    : splitter.takeRemainder().stream().toList()) {
+                Optional<SkippedQuery> skippedQuery = runOrSkipStatement(statement, format);
+                firstSkippedQuery = firstSkippedQuery.or(() -> skippedQuery);
             }
         }
-        Optional<Statement> remainder = splitter.takeRemainder();
-        if (remainder.isPresent()) {
-            runStatement(remainder.get(), format);
+        // The producer's last change is not of this script, so this was no rerun.
+        if (firstSkippedQuery.isPresent()
+                && nextBatchNumber.get() <= firstSkippedQuery.get().lastBatchNumber()) {
+            throw firstSkippedQuery.get().error();
         }
+    }
+
+    private Optional<SkippedQuery> runOrSkipStatement(Statement statement, OutputFormat format) throws IOException {
+        long batchNumber = nextBatchNumber.get();
+        try {
+            runStatement(statement, format);
+            return Optional.empty();
+        } catch (MergepoolException error) {
+            long lastBatchNumber = RERUN_ERROR_CODES.contains(error.getCode()) && isQuery(statement)
+                    ? client.findLastBatchNumber(producerId).orElse(-1)
+                    : -1;
+            if (lastBatchNumber <= batchNumber) {
+                throw error;
+            }
+            errors.println("Skipping the query on line %d, because an earlier run has made later changes: %s"
+                    .formatted(statement.lineNumber(), error.getMessage()));
+            return Optional.of(new SkippedQuery(error, lastBatchNumber));
+        }
+    }
+
+    /** Ignores the keywords in quotes and comments. */
+    private static boolean isQuery(Statement statement) {
+        SqlTokenizer tokenizer = new SqlTokenizer(statement.sql());
+        for (Token token = tokenizer.readAnyToken(); token.kind() != Token.Kind.END; token = tokenizer.readAnyToken()) {
+            if (token.kind() == Token.Kind.INVALID
+                    || (token.kind() == Token.Kind.WORD && MergepoolClient.mayWrite(token.text()))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns the number of rows printed. */

@@ -11,7 +11,6 @@ import io.mergepool.cli.load.StagedRows;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.cluster.Role;
 import io.mergepool.common.PrivateFiles;
-import io.mergepool.testsupport.ExpectedFailure;
 import io.mergepool.testsupport.SlowTest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -262,7 +261,6 @@ class UserCommandsTest {
     }
 
     @Test
-    @ExpectedFailure("The rerun of a script repeats each query against the schema that later statements have changed")
     void rerunOfScriptPassesQueryOfRenamedTable() {
         String tenantName = cluster.createTenantWithOrders();
         String completedScript = "SELECT count(*) FROM orders; ALTER TABLE orders RENAME TO sales;";
@@ -271,6 +269,12 @@ class UserCommandsTest {
 
         cluster.runCommand("sql", "--tenant", tenantName, "--producer-id=p", completedScript + " DROP TABLE sales")
                 .requireOutput();
+        // Neither is a rerun.
+        for (String script : List.of("SELECT * FROM sales", "DELETE FROM sales; SELECT 1; SELECT 2")) {
+            assertThat(cluster.runCommand("sql", "--tenant", tenantName, "--producer-id=p", script)
+                            .exitCode())
+                    .isOne();
+        }
     }
 
     @Test
