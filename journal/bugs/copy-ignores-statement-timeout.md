@@ -1,6 +1,6 @@
 # COPY FROM STDIN ignored statement_timeout
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_postgres/copy_ignores_statement_timeout`).
 
 **How it showed:** With a timeout of 1 s, a `COPY` whose data took 5 s stored its rows.
 
@@ -8,6 +8,8 @@
 
 **Fix:** The timer runs until the `COPY`'s CommandComplete or error. The client gets the error after its next message.
 
-**Cost:** None. Describe and Execute still have a timer each, and Parse, Bind and a commit at Sync have none.
+Likewise, one timer covers a query from its Parse, Bind or Describe to the end of its Execute, and another the commit that ends an implicit transaction.
+
+**Cost:** None.
 
 **Test:** `PostgresProtocolTest.copyEndsAtStatementTimeout`.

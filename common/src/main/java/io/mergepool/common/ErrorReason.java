@@ -21,6 +21,8 @@ public enum ErrorReason {
     BULK_COMMIT_NOT_READY,
     /** The leader has had no memory for a commit record. Ask it again. */
     LEADER_MEMORY_FULL,
+    /** A commit record was sent, and may be logged. Only a {@code RunningStatement} tells this from other causes of UNAVAILABLE. */
+    OUTCOME_UNKNOWN,
     /** An owner no longer has, or never had, a shard's state at the commit position of a query. */
     POSITION_UNAVAILABLE,
     /** A query has waited the whole request timeout for the log of its shards. */

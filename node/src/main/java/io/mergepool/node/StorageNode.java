@@ -255,7 +255,12 @@ final class StorageNode implements Incarnation {
                 .schedulePass();
         catalog.addChangeListener(snapshot -> cacheEraser.handleCatalogChange(snapshot.getMessage()));
         warehouse = new GroupWarehouse(
-                catalog, tenants, tables, router, new BatchRouter(catalog, host, router, requestThreads), host);
+                catalog,
+                tenants,
+                tables,
+                router,
+                new BatchRouter(catalog, host, router, settings.sqlLimits().queryTimeout(), requestThreads),
+                host);
         sql = new FlightSqlService(
                 warehouse,
                 new GroupQueryRunner(queryEngine, catalog, tenantName -> {

@@ -8,7 +8,6 @@ import com.google.common.base.Splitter;
 import io.mergepool.common.ListenerOptions;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryUse;
-import io.mergepool.testsupport.ExpectedFailure;
 import io.mergepool.testsupport.SlowTest;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
@@ -27,6 +26,7 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.sql.Statement;
 import java.sql.Timestamp;
 import java.time.Instant;
@@ -452,12 +452,55 @@ final class PostgresProtocolTest {
     }
 
     @Test
-    @ExpectedFailure("An autocommit update that is cancelled before its commit reports 40003")
     void reportsTimeoutOfUpdateBeforeItsCommit() throws Exception {
         String query = prepareLongQuery();
         runSql(client, "SET statement_timeout = '1s'");
 
         assertState("57014", () -> runSql(client, "UPDATE t SET v = 0 WHERE k < (" + query + ")"));
+    }
+
+    @Test
+    void timeoutLeavesOtherPortalOpen() throws Exception {
+        String query = prepareLongQuery();
+        client.setAutoCommit(false);
+        try (Statement statement = client.createStatement()) {
+            statement.setFetchSize(1000);
+            ResultSet rows = statement.executeQuery("SELECT a.k FROM t a, t b LIMIT 200000");
+            Savepoint savepoint = client.setSavepoint();
+            runSql(client, "SET LOCAL statement_timeout = '200ms'");
+            assertState("57014", () -> runSql(client, query));
+            client.rollback(savepoint);
+
+            int rowCount = 0;
+            while (rows.next()) {
+                rowCount++;
+            }
+            assertThat(rowCount).isEqualTo(200_000);
+        }
+    }
+
+    @Test
+    void automaticSavepointsDoNotLimitTransaction() throws Exception {
+        try (Connection connection = DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:" + port + "/mergepool?autosave=always", "any", token)) {
+            connection.setAutoCommit(false);
+            for (int key = 0; key < 2100; key++) {
+                runSql(connection, "INSERT INTO t VALUES (%d, 1)".formatted(key));
+            }
+            Savepoint savepoint = connection.setSavepoint();
+            runSql(connection, "INSERT INTO t VALUES (-1, 1)");
+            connection.rollback(savepoint);
+            assertState("22012", () -> runSql(connection, "INSERT INTO t VALUES (-2, 1 / 0)"));
+            connection.commit();
+        }
+        assertThat(runSql(client, "SELECT count(*), min(k) FROM t")).isEqualTo("2100|0");
+    }
+
+    @Test
+    void refusesRollbackToReplacedSavepoint() throws Exception {
+        runSql(client, "BEGIN;" + "SAVEPOINT s;".repeat(1000) + "INSERT INTO t VALUES (1, 1); SAVEPOINT s; RELEASE s");
+
+        assertState("54000", () -> runSql(client, "ROLLBACK TO s"));
     }
 
     @Test

@@ -21,6 +21,7 @@ import io.mergepool.shard.ShardHost;
 import io.mergepool.testsupport.SlowTest;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -148,7 +149,7 @@ class StatementRecordsTest {
                         .toList();
 
         CompletableFuture<CommitOutcome> outcome = new BatchRouter(
-                        node.getCatalog(), hostWithLostResponse, null, Runnable::run)
+                        node.getCatalog(), hostWithLostResponse, null, Duration.ofMinutes(1), Runnable::run)
                 .commitRecord(
                         caller,
                         writes,

@@ -107,8 +107,12 @@ public record Session(
     public void checkNotCancelled() {
         caller.checkToken();
         if (cancellationCheck.getAsBoolean()) {
-            throw new MergepoolException(ErrorCode.UNAVAILABLE, "The client cancelled the request");
+            throw createCancellationError();
         }
+    }
+
+    public static MergepoolException createCancellationError() {
+        return new MergepoolException(ErrorCode.UNAVAILABLE, "The client cancelled the request");
     }
 
     /** Returns a reservation of the tenant. One for a statement has the limit of a statement. */

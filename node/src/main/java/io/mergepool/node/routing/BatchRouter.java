@@ -32,6 +32,7 @@ import io.mergepool.shard.ShardHost;
 import io.mergepool.shard.ledger.CommitRecords;
 import io.mergepool.shard.wal.CommitMessages;
 import io.mergepool.shard.wal.CommitSender;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,7 +41,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Sends each batch as one commit record to the leader of its tenant's home stream. Thread-safe. */
@@ -60,9 +61,10 @@ public final class BatchRouter {
     private final OperationWindows shardBatchWindows;
     private final OperationWindows byteWindows;
 
-    public BatchRouter(Catalog catalog, ShardHost host, ShardRouter ownerRouter, Executor executor) {
-        this.byteWindows = new OperationWindows(MAX_RUNNING_LARGE_BATCH_BYTES, executor);
-        this.shardBatchWindows = new OperationWindows(MAX_RUNNING_SHARD_BATCH_COUNT, executor);
+    public BatchRouter(
+            Catalog catalog, ShardHost host, ShardRouter ownerRouter, Duration queryTimeout, Executor executor) {
+        this.byteWindows = new OperationWindows(MAX_RUNNING_LARGE_BATCH_BYTES, queryTimeout, executor);
+        this.shardBatchWindows = new OperationWindows(MAX_RUNNING_SHARD_BATCH_COUNT, queryTimeout, executor);
         this.catalog = catalog;
         this.host = host;
         this.ownerRouter = ownerRouter;
@@ -88,7 +90,7 @@ public final class BatchRouter {
 
     private void checkCall(Context callContext) {
         if (callContext.isCancelled()) {
-            throw new MergepoolException(ErrorCode.UNAVAILABLE, "The client cancelled the request");
+            throw Session.createCancellationError();
         }
         catalog.checkStoreAccess();
     }
@@ -207,19 +209,23 @@ public final class BatchRouter {
             List<TableDefinition> tables, CommitRequest request, boolean isClientId) {
         String tenantName = request.getRecord().getTenantName();
         int sizeBytes = request.getSerializedSize();
-        Supplier<CompletableFuture<CommitOutcome>> commit = () -> host.commitRecord(
-                        getTenant(tenantName).getHomeStreamIndex(),
-                        request,
-                        new TableRetryCheck(tables, isClientId ? null : new ClientDeadlines(sizeBytes)))
-                .exceptionally(error -> {
-                    throw convertError(tables, GrpcErrors.toMergepoolException(error));
-                });
+        Function<Runnable, CompletableFuture<CommitOutcome>> commit = windowRelease -> {
+            int streamIndex = getTenant(tenantName).getHomeStreamIndex();
+            TableRetryCheck check =
+                    new TableRetryCheck(tables, isClientId ? null : new ClientDeadlines(sizeBytes), windowRelease);
+            return host.commitRecord(streamIndex, request, check).exceptionally(error -> {
+                throw convertError(tables, GrpcErrors.toMergepoolException(error));
+            });
+        };
         int batchCount = 0;
         for (TableWrite write : request.getWritesList()) {
             batchCount += write.getBatchesCount();
         }
-        if (batchCount == 0) {
-            return commit.get();
+        // A statement may wait at the leader for another one, and blind writes may wait for it, so it neither holds nor
+        // needs a
+        // window. The leader's flow control bounds the bytes of such records.
+        if (batchCount == 0 || request.hasReadSet()) {
+            return commit.apply(() -> {});
         }
         return sizeBytes > MAX_SMALL_BATCH_BYTES
                 ? byteWindows.runRequest(tenantName, sizeBytes, commit)
@@ -238,12 +244,14 @@ public final class BatchRouter {
     private final class TableRetryCheck implements CommitSender.RetryCheck {
         private final List<TableDefinition> tables;
         private final @Nullable ClientDeadlines deadlines;
+        private final Runnable windowRelease;
         private final Context callContext = Context.current();
         private final Optional<RunningStatement> statement = RunningStatement.findCommitting();
         /** Only a shard's owner knows that it cannot open the shard because of a damaged file. */
         private @Nullable CompletableFuture<?> ownerCheck;
 
-        TableRetryCheck(List<TableDefinition> tables, @Nullable ClientDeadlines deadlines) {
+        TableRetryCheck(List<TableDefinition> tables, @Nullable ClientDeadlines deadlines, Runnable windowRelease) {
+            this.windowRelease = windowRelease;
             this.tables = tables;
             this.deadlines = deadlines;
         }
@@ -251,7 +259,8 @@ public final class BatchRouter {
         @Override
         public CompletableFuture<OptionalLong> startAttempt(Runnable withdrawal) {
             return Futures.startOperation(() -> {
-                statement.ifPresent(committing -> committing.startSending(withdrawal));
+                statement.ifPresent(
+                        committing -> committing.startSending(withdrawal, /* endsWithCall= */ deadlines != null));
                 return deadlines == null
                         ? CommitSender.RetryCheck.super.startAttempt(withdrawal)
                         : deadlines.startAttempt();
@@ -259,7 +268,16 @@ public final class BatchRouter {
         }
 
         @Override
+        public void recordRefusal() {
+            statement.ifPresent(RunningStatement::recordRefusal);
+        }
+
+        @Override
         public void checkRetry(Optional<ShardId> unavailableShard) {
+            if (unavailableShard.isPresent()) {
+                // The tenant's writes to other shards need not wait for that one.
+                windowRelease.run();
+            }
             checkCall(callContext);
             CatalogSnapshot snapshot = catalog.getSnapshot();
             tables.forEach(snapshot::getActiveTable);

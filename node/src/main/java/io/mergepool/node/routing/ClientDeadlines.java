@@ -3,9 +3,8 @@ package io.mergepool.node.routing;
 import io.grpc.Context;
 import io.grpc.Deadline;
 import io.mergepool.common.ClientProbe;
-import io.mergepool.common.ErrorCode;
-import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
+import io.mergepool.query.Session;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +41,7 @@ final class ClientDeadlines {
         previousStartNanos = OptionalLong.of(startNanos);
         return probe.probeClient(MAX_PROBE_AGE).thenApply(probeNanos -> {
             if (callContext.isCancelled()) {
-                throw new MergepoolException(ErrorCode.UNAVAILABLE, "The client cancelled the request");
+                throw Session.createCancellationError();
             }
             long nowNanos = System.nanoTime();
             Deadline deadline = callContext.getDeadline();

@@ -41,6 +41,8 @@ public final class ShardRouter {
     /** For each tenant. An operation through its owner costs several times as much as a piece of a direct append. */
     private static final int MAX_RUNNING_OPERATION_COUNT = 1024;
 
+    private static final Duration MAX_WINDOW_WAIT = Duration.ofMinutes(10);
+
     private final Catalog catalog;
     private final Peers peers;
     private final String nodeId;
@@ -51,7 +53,7 @@ public final class ShardRouter {
 
     public ShardRouter(Catalog catalog, Peers peers, String nodeId, ShardOwner localOwner, Executor executor) {
         this.executor = executor;
-        this.operationWindows = new OperationWindows(MAX_RUNNING_OPERATION_COUNT, executor);
+        this.operationWindows = new OperationWindows(MAX_RUNNING_OPERATION_COUNT, MAX_WINDOW_WAIT, executor);
         this.catalog = catalog;
         this.peers = peers;
         this.nodeId = nodeId;
@@ -78,7 +80,7 @@ public final class ShardRouter {
         return operationWindows.runRequest(
                 table.tenantName(),
                 operations.size(),
-                () -> sendOperations(table, template, operations, new Retry(table)));
+                _ -> sendOperations(table, template, operations, new Retry(table)));
     }
 
     private static NavigableMap<Integer, ShardResult> combineResults(List<NavigableMap<Integer, ShardResult>> parts) {

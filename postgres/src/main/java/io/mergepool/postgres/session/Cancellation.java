@@ -2,14 +2,18 @@ package io.mergepool.postgres.session;
 
 import io.grpc.Context;
 import io.mergepool.common.ClientProbe;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Stops the statement that a connection is running. Thread-safe. */
 public final class Cancellation {
     private final Context connectionContext;
 
-    /** The query engine stops a query when the context that started it is cancelled. */
-    private Context.CancellableContext context;
+    /** The query engine stops a query when the context that started it is cancelled. Each message has its own, so other portals survive. */
+    private Context.CancellableContext messageContext;
+
+    /** That of the message which has started the running query. */
+    private Context.CancellableContext queryContext;
 
     private volatile @Nullable RuntimeException cause;
     private boolean isActive;
@@ -17,20 +21,21 @@ public final class Cancellation {
 
     public Cancellation(ClientProbe probe) {
         connectionContext = Context.ROOT.withValue(ClientProbe.CONTEXT_KEY, probe);
-        context = connectionContext.withCancellation();
+        messageContext = connectionContext.withCancellation();
+        queryContext = messageContext;
     }
 
     /** Does nothing while the connection waits for its next request. */
     public void cancelRequest(RuntimeException error) {
-        Context.CancellableContext cancelledContext;
+        List<Context.CancellableContext> contexts;
         synchronized (this) {
             if (!isActive || cause != null) {
                 return;
             }
             cause = error;
-            cancelledContext = context;
+            contexts = List.of(messageContext, queryContext);
         }
-        cancelledContext.cancel(null);
+        contexts.forEach(context -> context.cancel(null));
     }
 
     /** Cancels the current request and all later ones. */
@@ -42,17 +47,29 @@ public final class Cancellation {
         cancelRequest(error);
     }
 
-    synchronized Context startRequest() {
+    /** Starts a request, or continues it. */
+    synchronized Context startMessage() {
         isActive = true;
-        return context;
+        if (cause == null) {
+            messageContext = connectionContext.withCancellation();
+            queryContext = messageContext;
+        }
+        return messageContext;
     }
 
-    synchronized void finishRequest(boolean hasOpenPortals) {
+    synchronized Context.CancellableContext getMessageContext() {
+        return messageContext;
+    }
+
+    /** Lets a cancellation during this message stop the query that an earlier one has started in {@code context}. */
+    synchronized void resumeQuery(Context.CancellableContext context) {
+        checkNotCancelled();
+        queryContext = context;
+    }
+
+    synchronized void finishRequest() {
         if (isPermanent) {
             return;
-        }
-        if (cause != null || !hasOpenPortals) {
-            context = connectionContext.withCancellation();
         }
         isActive = false;
         cause = null;

@@ -1,6 +1,7 @@
 package io.mergepool.postgres.session;
 
 import static io.mergepool.query.value.SqlErrors.createUnsupported;
+import static java.util.Objects.requireNonNull;
 
 import io.mergepool.frontend.statement.SqlServices;
 import io.mergepool.frontend.statement.StatementCaller;
@@ -98,7 +99,10 @@ record CommandExecutor(
     /** Starts the query of {@code portal}, if it has one that is not started. Changes nothing. */
     void openCursor(Portal portal) {
         block.checkAllowed(portal.statement.command);
-        if (portal.cursor == null) {
+        if (portal.cursor != null) {
+            cancellation.resumeQuery(requireNonNull(portal.queryContext));
+        } else {
+            portal.queryContext = cancellation.getMessageContext();
             portal.cursor = switch (portal.statement.command) {
                 case SqlCommand.Engine engine when !isUpdate(engine) -> startQuery(engine.sql(), portal.parameters);
 
@@ -196,13 +200,9 @@ record CommandExecutor(
                             .addToTransaction(session, block.getTransaction(), command.sql(), parameters);
         }
         checkOutsideTransaction(command.tag());
-        try {
-            // A statement that commits by itself is evaluated again after a conflict.
-            long rowCount = services.executeUpdate(session, this, command.sql(), parameters);
-            return changesRows ? command.tag() + " " + rowCount : command.tag();
-        } catch (RuntimeException error) {
-            throw TransactionBlock.describeCommitFailure(error);
-        }
+        // A statement that commits by itself is evaluated again after a conflict.
+        long rowCount = services.executeUpdate(session, this, command.sql(), parameters);
+        return changesRows ? command.tag() + " " + rowCount : command.tag();
     }
 
     private void checkOutsideTransaction(String tag) {

@@ -3,6 +3,7 @@ package io.mergepool.postgres.session;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import io.grpc.Context;
 import io.mergepool.format.ColumnType;
 import io.mergepool.postgres.wire.FormatCodes;
 import io.mergepool.postgres.wire.MessageWriter;
@@ -27,6 +28,9 @@ final class Portal implements AutoCloseable {
 
     @Nullable
     ResultCursor cursor;
+
+    /** Cancels the query of {@link #cursor}. */
+    Context.@Nullable CancellableContext queryContext;
 
     boolean isExecuted;
     private @Nullable List<ResultField> announcedFields;

@@ -76,7 +76,7 @@ public final class PostgresSession implements AutoCloseable {
 
     private @Nullable CopyLoader copy;
 
-    /** The statement_timeout of the current statement. That of a COPY FROM STDIN runs across its messages. */
+    /** The statement_timeout of the current statement. It runs from the first of its messages to the last. */
     private @Nullable ScheduledFuture<?> statementTimeout;
 
     /** Whether no request has started since the last ReadyForQuery. */
@@ -150,7 +150,7 @@ public final class PostgresSession implements AutoCloseable {
         isIdle = false;
         isSkippingToSync = false;
         try {
-            cancellation.startRequest().run(() -> dispatchMessage(message));
+            cancellation.startMessage().run(() -> dispatchMessage(message));
         } catch (RuntimeException error) {
             handleError(error, endsRequest || simpleCommands != null);
         }
@@ -172,9 +172,7 @@ public final class PostgresSession implements AutoCloseable {
     }
 
     private void handleError(RuntimeException cause, boolean endsRequest) {
-        RuntimeException cancellationCause = cancellation.getCause();
-        PostgresException error = PostgresException.fromError(
-                cancellationCause == null || cause instanceof PostgresException ? cause : cancellationCause);
+        PostgresException error = PostgresException.fromStatementError(cause, cancellation.getCause());
         if (error.getState() == SqlState.INVALID_PASSWORD) {
             throw error;
         }
@@ -190,7 +188,7 @@ public final class PostgresSession implements AutoCloseable {
             writeReadyForQuery();
         } else {
             isSkippingToSync = true;
-            cancellation.finishRequest(objects.hasPortals());
+            cancellation.finishRequest();
             writer.flushMessages();
         }
     }
@@ -209,6 +207,9 @@ public final class PostgresSession implements AutoCloseable {
             deferredUpdate = null;
             runWithTimeout(() -> executePortal(update, 0, message.getType() == 'S'));
         }
+        if (message.getType() == 'P' || message.getType() == 'B' || message.getType() == 'D') {
+            startStatementTimeout();
+        }
         switch (message.getType()) {
             case 'Q' -> {
                 simpleCommands = parseCommands(message.readString()).iterator();
@@ -216,7 +217,10 @@ public final class PostgresSession implements AutoCloseable {
             }
             case 'P' -> handleParse(message);
             case 'B' -> handleBind(message);
-            case 'D' -> runWithTimeout(() -> handleDescribe(message));
+            case 'D' -> {
+                cancellation.checkNotCancelled();
+                handleDescribe(message);
+            }
             case 'E' -> handleExecute(objects.getPortal(message.readString()), message.readInt());
             case 'C' -> {
                 if (readIsStatement(message)) {
@@ -226,11 +230,11 @@ public final class PostgresSession implements AutoCloseable {
                 }
                 writer.writeSignal(MessageWriter.Signal.CLOSE_COMPLETE);
             }
-            case 'H' -> writer.flushMessages();
-            case 'S' -> {
-                block.commitIfImplicit();
-                writeReadyForQuery();
+            case 'H' -> {
+                cancelStatementTimeout();
+                writer.flushMessages();
             }
+            case 'S' -> finishRequest();
             case 'F' -> throw createUnsupported("The FunctionCall message");
             default -> throw createTypeError(message);
         }
@@ -245,10 +249,20 @@ public final class PostgresSession implements AutoCloseable {
         return SqlState.PROTOCOL_VIOLATION.createError("Unexpected message type " + (int) message.getType());
     }
 
+    private void finishRequest() {
+        cancelStatementTimeout();
+        if (block.hasImplicitWrites()) {
+            runWithTimeout(block::commitIfImplicit);
+        } else {
+            block.commitIfImplicit();
+        }
+        writeReadyForQuery();
+    }
+
     private void writeReadyForQuery() {
         simpleCommands = null;
         commandMemory.setBytes(0);
-        cancellation.finishRequest(objects.hasPortals());
+        cancellation.finishRequest();
         settings.reportChanges(writer);
         writer.writeReadyForQuery(block.getStatus());
         writer.flushMessages();
@@ -271,8 +285,7 @@ public final class PostgresSession implements AutoCloseable {
             }
         }
         if (copy == null) {
-            block.commitIfImplicit();
-            writeReadyForQuery();
+            finishRequest();
         }
     }
 
@@ -398,6 +411,8 @@ public final class PostgresSession implements AutoCloseable {
 
     private void handleExecute(Portal portal, int maxRowCount) {
         if (executor.isUpdate(portal.statement.command)) {
+            // The client may send its next message at any time.
+            cancelStatementTimeout();
             deferredUpdate = portal;
         } else {
             runWithTimeout(() -> executePortal(portal, maxRowCount, false));
@@ -432,22 +447,25 @@ public final class PostgresSession implements AutoCloseable {
 
     private void runWithTimeout(Runnable statement) {
         cancellation.checkNotCancelled();
-        long timeoutMillis = Long.parseLong(settings.getValue(SessionSettings.STATEMENT_TIMEOUT));
-        if (timeoutMillis == 0) {
-            statement.run();
-            return;
-        }
-        statementTimeout = timer.schedule(
-                () -> cancellation.cancelRequest(SqlState.QUERY_CANCELED.createError(
-                        "The statement exceeded statement_timeout = %d ms".formatted(timeoutMillis))),
-                timeoutMillis,
-                TimeUnit.MILLISECONDS);
+        startStatementTimeout();
         try {
             statement.run();
         } finally {
             if (copy == null) {
                 cancelStatementTimeout();
             }
+        }
+    }
+
+    /** Does nothing if an earlier message of the statement has started it. */
+    private void startStatementTimeout() {
+        long timeoutMillis = Long.parseLong(settings.getValue(SessionSettings.STATEMENT_TIMEOUT));
+        if (timeoutMillis > 0 && statementTimeout == null) {
+            statementTimeout = timer.schedule(
+                    () -> cancellation.cancelRequest(SqlState.QUERY_CANCELED.createError(
+                            "The statement exceeded statement_timeout = %d ms".formatted(timeoutMillis))),
+                    timeoutMillis,
+                    TimeUnit.MILLISECONDS);
         }
     }
 

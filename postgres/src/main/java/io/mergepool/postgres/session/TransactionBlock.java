@@ -2,7 +2,6 @@ package io.mergepool.postgres.session;
 
 import com.google.common.collect.Lists;
 import io.mergepool.frontend.statement.Transaction;
-import io.mergepool.postgres.wire.PostgresException;
 import io.mergepool.postgres.wire.SqlState;
 import io.mergepool.query.Session;
 import java.util.ArrayList;
@@ -11,9 +10,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The transaction of a connection: explicit after BEGIN, and otherwise implicit until the next ReadyForQuery. */
 final class TransactionBlock {
-    private static final int MAX_SAVEPOINT_COUNT = 1000;
+    private static final int MAX_SAVEPOINT_COUNT = 2000;
 
-    private record Savepoint(String name, SessionSettings.State settings) {}
+    /** From here on, a savepoint replaces the last one if that has its name. pgjdbc's autosave sets one before each statement. */
+    private static final int MAX_UNREPLACED_SAVEPOINT_COUNT = 1000;
+
+    /**
+     * @param settings null if it has been replaced, and its replacement released
+     * @param replacedCount the savepoints of this name directly before it whose state is gone
+     */
+    private record Savepoint(String name, SessionSettings.@Nullable State settings, long replacedCount) {}
 
     private final Session session;
     private final SessionSettings settings;
@@ -84,26 +90,16 @@ final class TransactionBlock {
             throw abortCause;
         }
         objects.closePortals();
-        Transaction committed = transaction;
-        if (committed != null) {
-            try {
-                committed.commitChanges();
-            } catch (RuntimeException error) {
-                throw describeCommitFailure(error);
-            }
+        if (transaction != null) {
+            transaction.commitChanges();
         }
         settings.clearLocalValues();
         committedSettings = settings.getState();
         discardTransaction();
     }
 
-    /** Distinguishes a commit whose outcome is unknown from one that was refused. */
-    static PostgresException describeCommitFailure(RuntimeException cause) {
-        PostgresException error = PostgresException.fromError(cause);
-        return error.getState() == SqlState.SYSTEM_ERROR
-                ? SqlState.STATEMENT_COMPLETION_UNKNOWN.createError(
-                        "The changes may or may not be committed: " + error.getMessage())
-                : error;
+    boolean hasImplicitWrites() {
+        return !isExplicit && getWriteCount() > 0;
     }
 
     void commitIfImplicit() {
@@ -159,21 +155,52 @@ final class TransactionBlock {
             throw SqlState.NO_ACTIVE_SQL_TRANSACTION.createError(
                     "SAVEPOINT needs a transaction that BEGIN has started");
         }
+        if (savepoints.size() >= MAX_UNREPLACED_SAVEPOINT_COUNT
+                && savepoints.getLast().name().equals(name)) {
+            replaceLastSavepoint();
+            return;
+        }
         if (savepoints.size() == MAX_SAVEPOINT_COUNT) {
             throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError(
                     "The transaction has its limit of %d savepoints".formatted(MAX_SAVEPOINT_COUNT));
         }
         getTransaction().createSavepoint();
-        savepoints.add(new Savepoint(name, settings.getState()));
+        savepoints.add(new Savepoint(name, settings.getState(), 0));
+    }
+
+    private void replaceLastSavepoint() {
+        Savepoint replaced = savepoints.removeLast();
+        getTransaction().releaseSavepoint();
+        try {
+            getTransaction().createSavepoint();
+        } catch (RuntimeException error) {
+            // A rollback would otherwise reach an earlier savepoint of this name.
+            abortTransaction(error);
+            throw error;
+        }
+        savepoints.add(new Savepoint(replaced.name(), settings.getState(), replaced.replacedCount() + 1));
     }
 
     void releaseSavepoint(String name) {
-        removeSavepoints(findSavepointIndex(name));
+        int index = findSavepointIndex(name);
+        long replacedCount = savepoints.get(index).replacedCount();
+        if (replacedCount == 0) {
+            removeSavepoints(index);
+        } else {
+            removeSavepoints(index + 1);
+            savepoints.set(index, new Savepoint(name, null, replacedCount - 1));
+        }
     }
 
     void rollBackToSavepoint(String name) {
         int index = findSavepointIndex(name);
-        settings.restoreState(savepoints.get(index).settings());
+        SessionSettings.State state = savepoints.get(index).settings();
+        if (state == null) {
+            throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError(
+                    "Savepoint %s was replaced by a later one of that name, because the transaction had %d savepoints"
+                            .formatted(name, MAX_UNREPLACED_SAVEPOINT_COUNT));
+        }
+        settings.restoreState(state);
         removeSavepoints(index + 1);
         getTransaction().rollBackToSavepoint();
         isFailed = false;

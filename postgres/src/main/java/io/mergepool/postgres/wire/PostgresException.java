@@ -1,8 +1,10 @@
 package io.mergepool.postgres.wire;
 
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.ErrorReason;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,6 +18,19 @@ public final class PostgresException extends RuntimeException {
     PostgresException(SqlState state, String message) {
         super(message);
         this.state = state;
+    }
+
+    /** Returns the error of a statement that has failed with {@code cause}, perhaps only because of its {@code cancellation}. */
+    public static PostgresException fromStatementError(
+            RuntimeException cause, @Nullable RuntimeException cancellation) {
+        if (cause instanceof PostgresException error) {
+            return error;
+        }
+        PostgresException error = fromError(cancellation == null ? cause : cancellation);
+        return GrpcErrors.toMergepoolException(cause).getReason() == ErrorReason.OUTCOME_UNKNOWN
+                ? SqlState.STATEMENT_COMPLETION_UNKNOWN.createError(
+                        "The changes may or may not be committed: " + error.getMessage())
+                : error;
     }
 
     /** Converts {@code cause}, and logs it if it is an internal error. */

@@ -43,6 +43,9 @@ public final class CommitSender {
         default CompletableFuture<OptionalLong> startAttempt(Runnable withdrawal) {
             return CompletableFuture.completedFuture(OptionalLong.empty());
         }
+
+        /** Precedes a failure after which no leader has logged the record or ever will. On any thread. */
+        default void recordRefusal() {}
     }
 
     private static final Backoff BACKOFF = Backoff.ofMillis(20, 100);
@@ -210,6 +213,7 @@ public final class CommitSender {
                 && (request.getCommit().getRecord().hasRequest() || isBeginRecord())
                 && !request.getCommit().hasCatalogEdit()) {
             // The record changes no row or is no repeat, and a call that is still in flight meets the same refusal.
+            retryCheck.recordRefusal();
             result.completeExceptionally(error);
         } else {
             failCommit(error);
@@ -263,6 +267,9 @@ public final class CommitSender {
 
     /** Any error but UNAVAILABLE promises that nothing was logged, which an earlier call with an unknown outcome may have. */
     private void failCommit(MergepoolException error) {
+        if (!hasUnknownOutcome) {
+            retryCheck.recordRefusal();
+        }
         result.completeExceptionally(
                 hasUnknownOutcome && SafetyRule.REFUSAL_AFTER_UNKNOWN_OUTCOME_IS_UNAVAILABLE.isEnforced()
                         ? new MergepoolException(ErrorCode.UNAVAILABLE, String.valueOf(error.getMessage()), error)
