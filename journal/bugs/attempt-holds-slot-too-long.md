@@ -10,6 +10,18 @@
 
 **Cost:** The interrupted merge repeats its sort.
 
-**Remains:** From its second attempt on, a merge stops only after its sort, because repeated preemption could otherwise prevent all progress.
-
 **Test:** `AttemptTest.interruptsSmallDeltaMergeTenSecondsAfterPreemption` and `releasesSlotAfterOneReportThatTimesOut`.
+
+## Sorts and slow transfers
+
+From its second attempt on, a merge stopped only after its sort, because repeated preemption could otherwise prevent all progress. Once
+[a slow transfer was progress](slow-upload-fails-merge.md), that too held a preempted slot for as long as it took.
+
+**Fix:** The scheduler aborts a victim that has not stopped after 12 s, as far as another tenant is below the floor of its share, and a drain aborts after 24 s.
+A tenant's oldest running merge is exempt, which keeps the guarantee of progress. [The options](../job-step-faults.md#a-merge-that-cannot-stop).
+
+**Cost:** An aborted merge repeats its work since the last stored checkpoint.
+
+**Remains:** A tenant with a single slot keeps it for a whole sort or upload. That delays others only when its share is below one slot.
+
+**Test:** `AbortTest`, `AttemptTest.reportsStoredCheckpointOfAbortedMergeWithoutFailure` and `ExecutorWorkerTest.abortsMergeAtEndOfDrainOrOnRequest`.

@@ -1,6 +1,6 @@
 # A fenced attempt on a hung disk kept its tenant's slot forever
 
-**Found by** an independent model tester.
+**Found by** an independent model tester (`v4_pool/hung_attempt_keeps_slot_limit`).
 
 **Symptom.** A merge blocked on its spill disk. The owner fenced it, but the tenant, with one slot, never ran another job.
 

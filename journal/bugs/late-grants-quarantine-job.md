@@ -1,6 +1,6 @@
 # Late grants quarantined healthy jobs
 
-**Found by** an independent model tester.
+**Found by** an independent model tester (`v4_pool/late_grants_quarantine_job`).
 
 **Symptom.** For 90 s a node's answers reached the executor 3.5 s late. All jobs were quarantined although no merge had started, and writes stayed refused after the link recovered.
 

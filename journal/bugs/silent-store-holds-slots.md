@@ -1,6 +1,6 @@
 # One group's paused store held the pool's slots for minutes
 
-**Found by** an independent model tester.
+**Found by** an independent model tester (`v4_pool/silent_store_holds_slots`).
 
 **Symptom.** A blob server was paused during a merge of 600 columns. The fenced attempt sent over 10,000 more requests, and a healthy group waited 130 s for the slot.
 

@@ -1,6 +1,6 @@
 # A merge whose upload took over 60 s was fenced at every attempt
 
-**Found by** an independent model tester.
+**Found by** an independent model tester (`v4_pool/slow_upload_fails_merge`).
 
 **Symptom.** At 400 KB/s for each upload, a merge of 38 MB never installed.
 

@@ -1,11 +1,15 @@
 package io.mergepool.blobserver;
 
 import com.google.common.base.Throwables;
+import io.mergepool.store.StoreHealth;
 
 /** An error with the HTTP status and the S3 error code that the client receives. */
 public final class S3Error extends RuntimeException {
     private static final long serialVersionUID = 1;
     public static final int INSUFFICIENT_STORAGE = 507;
+
+    /** Only between servers. */
+    private static final int MISSING_REPLICA = 410;
 
     private final int status;
     private final String code;
@@ -23,6 +27,29 @@ public final class S3Error extends RuntimeException {
 
     public static S3Error createStorageFull(String message) {
         return new S3Error(INSUFFICIENT_STORAGE, "InsufficientStorage", message);
+    }
+
+    /** The server has no replica of a body, or the requested blocks are damaged in it. */
+    public static S3Error createMissingReplica(String message) {
+        return new S3Error(MISSING_REPLICA, "MissingReplica", message);
+    }
+
+    public static boolean isMissingReplica(Throwable error) {
+        return convertError(error).status == MISSING_REPLICA;
+    }
+
+    /** Every holder of the current body of an object has answered that it lacks one of the requested blocks. */
+    public static S3Error createObjectDamaged(String message) {
+        return new S3Error(503, StoreHealth.DAMAGED_OBJECT_ERROR_CODE, message);
+    }
+
+    /** Returns the error of a peer that has answered with {@code status}. */
+    public static S3Error createPeerError(int status, String message) {
+        return switch (status) {
+            case INSUFFICIENT_STORAGE -> createStorageFull(message);
+            case MISSING_REPLICA -> createMissingReplica(message);
+            default -> createUnavailable(message);
+        };
     }
 
     public static S3Error createInvalidArgument(String message) {

@@ -145,8 +145,34 @@ final class ReplicaTest {
             flipByte(index);
         }
 
-        assertFails(cluster.createClient(Duration.ZERO, 0, 1, 2).getRange("key", 1_999_999, 2), ErrorCode.UNAVAILABLE);
+        assertFails(cluster.createClient(Duration.ZERO, 0, 1, 2).getRange("key", 1_999_999, 2), ErrorCode.CORRUPT_DATA);
         assertHasIntactPrefix();
+    }
+
+    @Test
+    void reportsDamageAfterFirstChunkOfResponse() throws IOException {
+        cluster.startAll();
+        connectTo(0).put("key", BODY).join();
+        for (int index = 0; index < 3; index++) {
+            flipByte(index);
+        }
+
+        assertFails(connectTo(1).getRange("key", 0, BODY.remaining()), ErrorCode.CORRUPT_DATA);
+    }
+
+    @Test
+    void reportsNoDamageWhileHolderIsDown() throws IOException {
+        cluster.startAll().stopServer(2);
+        connectTo(0).put("key", BODY).join();
+        cluster.startServer(2);
+        cluster.stopServer(1);
+        flipByte(0);
+        ObjectStore store = connectTo(0);
+        store.getAttributes("key").join();
+
+        assertFails(cluster.createClient(Duration.ZERO, 0, 2).getRange("key", 1_999_999, 2), ErrorCode.UNAVAILABLE);
+        cluster.startServer(1);
+        assertHasBody(store, "key");
     }
 
     private void assertHasIntactPrefix() {

@@ -1,6 +1,8 @@
 package io.mergepool.cli;
 
 import com.google.common.primitives.Ints;
+import io.grpc.MethodDescriptor;
+import io.mergepool.client.ConditionalChanges;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.Empty;
@@ -9,6 +11,7 @@ import io.mergepool.protocol.PoolAdminServiceGrpc;
 import io.mergepool.protocol.PoolCap;
 import io.mergepool.protocol.PoolRecordServiceGrpc;
 import io.mergepool.protocol.PoolReservation;
+import io.mergepool.protocol.PoolReservations;
 import io.mergepool.protocol.PoolStatus;
 import io.mergepool.protocol.ReservationReference;
 import io.mergepool.protocol.TenantUsage;
@@ -24,6 +27,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongFunction;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -123,12 +127,15 @@ final class PoolCommand {
                     double durationSeconds,
             @Mixin ConnectionOptions connection)
             throws IOException {
-        connection.callPool(
-                PoolAdminServiceGrpc.getCapPoolSizeMethod(),
-                PoolCap.newBuilder()
-                        .setExecutorCount(executorCount)
-                        .setDurationSeconds(durationSeconds)
-                        .build());
+        ConditionalChanges.applyChange(
+                () -> fetchStatus(connection).getCapVersion(),
+                version -> connection.callPool(
+                        PoolAdminServiceGrpc.getCapPoolSizeMethod(),
+                        PoolCap.newBuilder()
+                                .setExecutorCount(executorCount)
+                                .setDurationSeconds(durationSeconds)
+                                .setExpectedVersion(version)
+                                .build()));
     }
 
     @Command(
@@ -162,7 +169,10 @@ final class PoolCommand {
                 .setStartEpochMillis(startTime.toEpochMilli())
                 .setEndEpochMillis(startTime.plusSeconds(durationSeconds).toEpochMilli())
                 .build();
-        connection.callPool(PoolRecordServiceGrpc.getSetReservationMethod(), reservation);
+        changeReservations(
+                connection,
+                PoolRecordServiceGrpc.getSetReservationMethod(),
+                version -> reservation.toBuilder().setExpectedVersion(version).build());
         spec.commandLine().getOut().println(reservation.getName());
     }
 
@@ -170,7 +180,7 @@ final class PoolCommand {
     void listReservations(@Mixin ConnectionOptions connection, @Mixin FormatOption format) throws IOException {
         format.printRows(
                 List.of("name", "executors", "start", "end"),
-                fetchReservations(connection),
+                fetchReservations(connection).getReservationsList(),
                 reservation -> List.of(
                         reservation.getName(),
                         reservation.getExecutorCount(),
@@ -183,13 +193,25 @@ final class PoolCommand {
             @Parameters(paramLabel = "NAME", description = "From 'pool reservations'.") String name,
             @Mixin ConnectionOptions connection)
             throws IOException {
-        if (fetchReservations(connection).stream()
+        if (fetchReservations(connection).getReservationsList().stream()
                 .noneMatch(reservation -> reservation.getName().equals(name))) {
             throw new MergepoolException(ErrorCode.NOT_FOUND, "No current or future reservation: name=" + name);
         }
-        connection.callPool(
+        changeReservations(
+                connection,
                 PoolRecordServiceGrpc.getDeleteReservationMethod(),
-                ReservationReference.newBuilder().setName(name).build());
+                version -> ReservationReference.newBuilder()
+                        .setName(name)
+                        .setExpectedVersion(version)
+                        .build());
+    }
+
+    private static <Q> void changeReservations(
+            ConnectionOptions connection, MethodDescriptor<Q, Empty> method, LongFunction<Q> requestFactory)
+            throws IOException {
+        ConditionalChanges.applyChange(
+                () -> fetchReservations(connection).getVersion(),
+                version -> connection.callPool(method, requestFactory.apply(version)));
     }
 
     @Command(name = "usage", description = "Shows the stored slot time and bytes by hour and tenant.")
@@ -239,10 +261,8 @@ final class PoolCommand {
                         usage.getDeploymentId()));
     }
 
-    private static List<PoolReservation> fetchReservations(ConnectionOptions connection) throws IOException {
-        return connection
-                .callPool(PoolRecordServiceGrpc.getListReservationsMethod(), Empty.getDefaultInstance())
-                .getReservationsList();
+    private static PoolReservations fetchReservations(ConnectionOptions connection) throws IOException {
+        return connection.callPool(PoolRecordServiceGrpc.getListReservationsMethod(), Empty.getDefaultInstance());
     }
 
     private static PoolStatus fetchStatus(ConnectionOptions connection) throws IOException {

@@ -1,7 +1,5 @@
 package io.mergepool.client;
 
-import io.mergepool.common.ErrorCode;
-import io.mergepool.common.MergepoolException;
 import io.mergepool.common.Secrets;
 import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.Empty;
@@ -17,8 +15,6 @@ import java.util.function.LongFunction;
  * @param admin has the admin token
  */
 public record TenantChanges(MergepoolClient admin) {
-    private static final int MAX_ATTEMPT_COUNT = 10;
-
     /** Returns the new tenant's token. */
     public String createTenant(TenantUpdate update) {
         String token = Secrets.generateToken();
@@ -56,15 +52,9 @@ public record TenantChanges(MergepoolClient admin) {
     }
 
     private <T> T changeConditionally(LongFunction<T> change) {
-        for (int attemptCount = 1; ; attemptCount++) {
-            try {
-                return change.apply(admin.callAdmin(AdminServiceGrpc.getListTenantsMethod(), Empty.getDefaultInstance())
-                        .getCatalogVersion());
-            } catch (MergepoolException error) {
-                if (error.getCode() != ErrorCode.FENCED || attemptCount == MAX_ATTEMPT_COUNT) {
-                    throw error;
-                }
-            }
-        }
+        return ConditionalChanges.applyChange(
+                () -> admin.callAdmin(AdminServiceGrpc.getListTenantsMethod(), Empty.getDefaultInstance())
+                        .getCatalogVersion(),
+                change::apply);
     }
 }

@@ -105,6 +105,7 @@ final class Attempt {
     private long interruptedAtNanos;
     private long firstReportNanos;
     private boolean isInterruptRequested;
+    private boolean isAborted;
     private boolean isFenced;
     private boolean isSlotReleased;
     private boolean isRenewing;
@@ -190,6 +191,16 @@ final class Attempt {
             reportInterruption(grant.getCheckpoint());
         } else if (state == State.MERGING) {
             requireNonNull(merge).interrupt();
+        }
+    }
+
+    /** Stops at once, and keeps only the checkpoint that is already stored. */
+    void abort() {
+        if (state == State.MERGING) {
+            isAborted = true;
+            abortWork();
+        } else {
+            interrupt();
         }
     }
 
@@ -284,7 +295,8 @@ final class Attempt {
             if (isHung) {
                 listener.handleHungMerge(computationEnd);
             }
-            releaseSlot(AssignmentEnd.Reason.UNREACHABLE, cause);
+            releaseSlot(
+                    isAborted && !isHung ? AssignmentEnd.Reason.INTERRUPTED : AssignmentEnd.Reason.UNREACHABLE, cause);
         });
     }
 
@@ -416,6 +428,8 @@ final class Attempt {
             reportAndRelease(
                     createReport(ReportAttemptRequest.Outcome.INTERRUPTED, checkpoint, ""),
                     AssignmentEnd.Reason.NEEDS_SLOT);
+        } else if (isAborted) {
+            reportInterruption(checkpoint);
         } else if (isTransient) {
             if (!isFenced) {
                 LOGGER.warn("Attempt interrupted: {}, cause={}", describeAttempt(), cause);

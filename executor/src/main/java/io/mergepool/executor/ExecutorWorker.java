@@ -35,6 +35,12 @@ public final class ExecutorWorker {
     /** No checkpoint preserves the sort of delta rows, so such merges get time to finish. */
     private static final Duration DELTA_MERGE_GRACE_PERIOD = Duration.ofSeconds(20);
 
+    /** Leaves time for the reports before the process's drain timeout. */
+    private static final Duration DRAIN_ABORT_DELAY = Duration.ofSeconds(24);
+
+    /** A successor counts against its tenant's share and usage while it waits for the last upload of another job. */
+    private static final Duration MAX_SUCCESSOR_WAIT = Duration.ofSeconds(2);
+
     private final EventLoop loop;
     private final String executorName;
     private final int slotCount;
@@ -120,6 +126,7 @@ public final class ExecutorWorker {
         link.announceDrain();
         loop.schedule(DRAIN_GRACE_PERIOD, () -> interruptAttempts(attempt -> !attempt.isMergingDeltas()));
         loop.schedule(DELTA_MERGE_GRACE_PERIOD, () -> interruptAttempts(_ -> true));
+        loop.schedule(DRAIN_ABORT_DELAY, () -> List.copyOf(attempts.values()).forEach(Attempt::abort));
         terminateIfDrained();
     }
 
@@ -131,6 +138,17 @@ public final class ExecutorWorker {
         while (busySlotCount.get() < slotCount && !waitingAttempts.isEmpty()) {
             busySlotCount.incrementAndGet();
             waitingAttempts.remove().begin(executorName);
+        }
+    }
+
+    private void returnIfWaiting(long assignmentId) {
+        Attempt attempt = attempts.get(assignmentId);
+        if (attempt != null && waitingAttempts.remove(attempt)) {
+            attempts.remove(assignmentId);
+            link.endAssignment(AssignmentEnd.newBuilder()
+                    .setAssignmentId(assignmentId)
+                    .setReason(AssignmentEnd.Reason.SLOT_BUSY)
+                    .build());
         }
     }
 
@@ -252,6 +270,9 @@ public final class ExecutorWorker {
             } else {
                 waitingAttempts.add(attempt);
                 beginWaitingAttempts();
+                if (!waitingAttempts.isEmpty()) {
+                    loop.schedule(MAX_SUCCESSOR_WAIT, () -> returnIfWaiting(assignmentId));
+                }
             }
         }
 
@@ -261,6 +282,11 @@ public final class ExecutorWorker {
             if (attempt != null) {
                 attempt.preempt();
             }
+        }
+
+        @Override
+        public void abortAssignment(long assignmentId) {
+            Optional.ofNullable(attempts.get(assignmentId)).ifPresent(Attempt::abort);
         }
 
         @Override

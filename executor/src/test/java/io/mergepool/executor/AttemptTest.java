@@ -230,6 +230,20 @@ class AttemptTest {
     }
 
     @Test
+    void reportsStoredCheckpointOfAbortedMergeWithoutFailure() {
+        beginAttempt();
+        merge.progress = new MergeRunner.MergeProgress(7, 0.5, PARTIAL, 0);
+        attempt.preempt();
+
+        attempt.abort();
+
+        assertThat(merge.lease.isValid()).isFalse();
+        merge.result.completeExceptionally(FakeOwner.createError(ErrorCode.FENCED));
+        assertEnded(Outcome.INTERRUPTED, PARTIAL, Reason.INTERRUPTED);
+        assertThat(owner.reports.getLast().getFailureCause()).isEmpty();
+    }
+
+    @Test
     void releasesSlotAfterOneReportThatTimesOut() {
         beginAttempt();
         owner.reportResponse = new CompletableFuture<>();

@@ -73,6 +73,41 @@ class ExecutorWorkerTest {
     }
 
     @Test
+    void returnsSuccessorWhoseSlotStaysBusy() {
+        worker.start();
+        loop.advanceTime(Duration.ZERO);
+        LongStream.rangeClosed(1, 3).forEach(this::assignJob);
+
+        loop.advanceTime(Duration.ofSeconds(3));
+
+        assertThat(updates)
+                .flatMap(ExecutorUpdate::getEndedAssignmentsList)
+                .containsExactly(AssignmentEnd.newBuilder()
+                        .setAssignmentId(3)
+                        .setReason(AssignmentEnd.Reason.SLOT_BUSY)
+                        .build());
+        merge.result.complete(Checkpoint.newBuilder().setIsComplete(true).build());
+        loop.advanceTime(Duration.ZERO);
+        assertThat(owner.reports).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 24", "false, 0"})
+    void abortsMergeAtEndOfDrainOrOnRequest(boolean isDrain, int waitSeconds) {
+        worker.start();
+        loop.advanceTime(Duration.ZERO);
+        assignJob(1);
+
+        directives.onNext((isDrain
+                        ? ExecutorDirective.newBuilder().setShouldDrain(true)
+                        : ExecutorDirective.newBuilder().addAbortedAssignmentIds(1))
+                .build());
+        loop.advanceTime(Duration.ofSeconds(waitSeconds));
+
+        assertThat(merge.lease.isValid()).isFalse();
+    }
+
+    @Test
     void beginsOverlappedAssignmentBesideFullSlots() {
         worker.start();
         loop.advanceTime(Duration.ZERO);

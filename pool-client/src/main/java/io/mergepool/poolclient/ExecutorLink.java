@@ -28,6 +28,8 @@ public final class ExecutorLink {
 
         void preemptAssignment(long assignmentId);
 
+        void abortAssignment(long assignmentId);
+
         void startDrain();
     }
 
@@ -139,6 +141,7 @@ public final class ExecutorLink {
                 listener.startAssignment(assignment);
             }
             directive.getPreemptedAssignmentIdsList().forEach(listener::preemptAssignment);
+            directive.getAbortedAssignmentIdsList().forEach(listener::abortAssignment);
             if (directive.getShouldDrain()) {
                 listener.startDrain();
             }

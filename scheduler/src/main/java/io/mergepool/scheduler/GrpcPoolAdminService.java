@@ -10,6 +10,7 @@ import io.mergepool.protocol.PoolAdminServiceGrpc;
 import io.mergepool.protocol.PoolCap;
 import io.mergepool.protocol.PoolStatus;
 import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 
 /** The operator's calls. */
@@ -17,6 +18,9 @@ final class GrpcPoolAdminService extends PoolAdminServiceGrpc.PoolAdminServiceIm
     private static final long MAX_CAP_SECONDS = Duration.ofDays(365).toSeconds();
 
     private final SchedulerHost host;
+
+    /** Starts at a random value, so that a version of another process does not match. Event loop only. */
+    private long capVersion = ThreadLocalRandom.current().nextLong();
 
     GrpcPoolAdminService(SchedulerHost host) {
         this.host = host;
@@ -31,6 +35,7 @@ final class GrpcPoolAdminService extends PoolAdminServiceGrpc.PoolAdminServiceIm
                         .setSummary(scheduler.getSummary())
                         .addAllExecutors(scheduler.listExecutors())
                         .addAllTenants(scheduler.listTenants())
+                        .setCapVersion(capVersion)
                         .build());
     }
 
@@ -44,6 +49,11 @@ final class GrpcPoolAdminService extends PoolAdminServiceGrpc.PoolAdminServiceIm
                         "Expected executor_count >= 0 and 0 <= duration_seconds <= %d: executor_count=%d, duration_seconds=%s"
                                 .formatted(MAX_CAP_SECONDS, cap.getExecutorCount(), seconds));
             }
+            if (cap.hasExpectedVersion() && cap.getExpectedVersion() != capVersion) {
+                throw new MergepoolException(
+                        ErrorCode.FENCED, "The cap was changed after expected_version=" + cap.getExpectedVersion());
+            }
+            capVersion++;
             scheduler.capPoolSize(cap.getExecutorCount(), Duration.ofMillis((long) (seconds * 1000)));
             return Empty.getDefaultInstance();
         });

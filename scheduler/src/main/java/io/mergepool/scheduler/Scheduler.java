@@ -107,8 +107,7 @@ public final class Scheduler implements PeerConnector, PoolRecords.Term, AutoClo
         this.usage = new UsageMeter(loop);
         this.admission = new NodeAdmission(loop);
         this.fairShare = new FairShare(config.preemptionDelay(), loop.getNanoTime());
-        this.jobs = new JobRegistry(
-                loop, config.defaultMaxQueuedJobCount(), sessionsWithDirective::add, executors::canOverlapJob);
+        this.jobs = new JobRegistry(loop, config.defaultMaxQueuedJobCount(), sessionsWithDirective::add, executors);
         this.lastTickNanos = loop.getNanoTime();
         this.autoscaler = new Autoscaler(config, lastTickNanos);
     }
@@ -547,7 +546,7 @@ public final class Scheduler implements PeerConnector, PoolRecords.Term, AutoClo
                 executors.getFreeSlotCount(),
                 config.preemptionDelay(),
                 nowNanos)) {
-            victim.executor.directive.addPreemptedAssignmentIds(victim.id);
+            victim.executor.addPreemption(victim);
             sessionsWithDirective.add(victim.executor);
             preemptionCount++;
         }

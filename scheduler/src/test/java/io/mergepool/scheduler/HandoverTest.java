@@ -36,6 +36,20 @@ class HandoverTest {
         assertThat(executor.listJobIds()).containsExactly("tenant0");
     }
 
+    @Test
+    void countsSlotForEndingJobAgainWhenSuccessorReturns() {
+        node.submitJobs("slow", 1);
+        node.submitJobs("other", 1);
+        announceEnd();
+
+        executor.endAssignment(2, AssignmentEnd.Reason.SLOT_BUSY);
+        fixture.advanceSeconds(0.5);
+
+        assertThat(executor.listJobIds()).containsExactly("slow0");
+        assertThat(fixture.getTenant("slow").getHeldSlotCount()).isOne();
+        assertThat(fixture.getTenant("other").getQueuedJobCount()).isOne();
+    }
+
     private void announceEnd() {
         executor.updates.onNext(
                 ExecutorUpdate.newBuilder().addEndingAssignmentIds(1).build());

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.within;
 import com.google.common.reflect.Reflection;
 import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.PoolReservation;
 import io.mergepool.protocol.PoolReservations;
@@ -16,13 +18,16 @@ import io.mergepool.protocol.UsageQuery;
 import io.mergepool.scheduler.records.PoolRecords;
 import io.mergepool.store.InMemoryObjectStore;
 import io.mergepool.store.ObjectStore;
-import io.mergepool.testsupport.ExpectedFailure;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PoolRecordsTest {
     private final ObjectStore store = new InMemoryObjectStore();
@@ -72,6 +77,37 @@ class PoolRecordsTest {
             return callService(response -> records.setReservation(reservation, response));
         }
 
+        /** Reserves from now for 300 s, or deletes the reservation if {@code executorCount} is 0. */
+        CompletableFuture<Empty> changeReservation(String name, int executorCount, long expectedVersion) {
+            return callService(response -> {
+                if (executorCount == 0) {
+                    records.deleteReservation(
+                            ReservationReference.newBuilder()
+                                    .setName(name)
+                                    .setExpectedVersion(expectedVersion)
+                                    .build(),
+                            response);
+                } else {
+                    records.setReservation(
+                            PoolReservation.newBuilder()
+                                    .setName(name)
+                                    .setExecutorCount(executorCount)
+                                    .setEndEpochMillis(300_000)
+                                    .setExpectedVersion(expectedVersion)
+                                    .build(),
+                            response);
+                }
+            });
+        }
+
+        CompletableFuture<PoolReservations> listReservations() {
+            return callService(response -> records.listReservations(Empty.getDefaultInstance(), response));
+        }
+
+        long readVersion() {
+            return listReservations().join().getVersion();
+        }
+
         int getDesiredCountAfter(int seconds) {
             fixture.advanceSeconds(seconds);
             return fixture.scheduler.getSummary().getDesiredExecutorCount();
@@ -99,7 +135,7 @@ class PoolRecordsTest {
                 .containsExactly(0, 7, 9, 7, 0);
         assertThat(second.<PoolReservations>callService(
                         response -> second.records.listReservations(Empty.getDefaultInstance(), response)))
-                .isCompletedWithValue(PoolReservations.getDefaultInstance());
+                .isCompletedWithValueMatching(list -> list.getReservationsCount() == 0);
     }
 
     @Test
@@ -118,7 +154,6 @@ class PoolRecordsTest {
     }
 
     @Test
-    @ExpectedFailure("A scheduler that is cut off from the store applies a cancelled call when the link returns")
     void cancelledCallReplacesNoLaterReservation() throws Exception {
         CompletableFuture<Void> reconnection = new CompletableFuture<>();
         SchedulerProcess disconnected = new SchedulerProcess(Reflection.newProxy(
@@ -137,6 +172,71 @@ class PoolRecordsTest {
         disconnected.fixture.advanceSeconds(5);
 
         assertThat(active.getDesiredCountAfter(3)).isEqualTo(50);
+    }
+
+    /** A count of 0 is no reservation, or its deletion. */
+    @ParameterizedTest
+    @CsvSource({"0, 8, 50", "50, 8, 50", "4, 8, 0", "0, 8, 0", "4, 0, 50"})
+    void lateCallChangesNothing(int initialCount, int lateCount, int laterCount) {
+        SchedulerProcess process = new SchedulerProcess();
+        process.changeReservation("sale", initialCount, 0).join();
+        long version = process.readVersion();
+        process.changeReservation("sale", laterCount, version).join();
+
+        assertThat(process.changeReservation("sale", lateCount, version).exceptionNow())
+                .hasMessageContaining("expected_version=");
+        assertThat(process.getDesiredCountAfter(3)).isEqualTo(laterCount);
+    }
+
+    @Test
+    void lateCallDoesNotOutliveReservationThatHasEnded() {
+        SchedulerProcess process = new SchedulerProcess();
+        process.reserveExecutors("sale", 50, 0, 10).join();
+        process.fixture.advanceSeconds(20);
+        process.reserveExecutors("other", 1, 0, 300).join();
+
+        assertThat(process.changeReservation("sale", 8, 0)).isCompletedExceptionally();
+    }
+
+    @Test
+    void changesOfDifferentNamesDoNotConflict() {
+        SchedulerProcess process = new SchedulerProcess();
+
+        assertThat(process.changeReservation("first", 1, 0)).isCompleted();
+        assertThat(process.changeReservation("second", 2, 0)).isCompleted();
+    }
+
+    /** On Amazon S3 an ETag is a digest of the body, so a late PUT would match a body that returns. */
+    @Test
+    void neverStoresSameBodyTwice() {
+        SchedulerProcess process = new SchedulerProcess();
+        Set<ByteBuffer> bodies = new HashSet<>();
+        for (int executorCount : List.of(4, 0, 4, 0)) {
+            process.changeReservation("sale", executorCount, process.readVersion())
+                    .join();
+            bodies.add(ByteBuffer.wrap(
+                    store.get("scheduler/reservations").join().orElseThrow().body()));
+        }
+
+        assertThat(bodies).hasSize(4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 4, scheduler/reservations", "false, 11, has not answered"})
+    void failsCallsWhileStoreIsUnavailable(boolean isRefused, int waitSeconds, String expectedMessage) {
+        SchedulerProcess process = new SchedulerProcess(Reflection.newProxy(
+                ObjectStore.class,
+                (_, method, arguments) -> !method.getName().equals("get")
+                        ? method.invoke(store, arguments)
+                        : isRefused
+                                ? CompletableFuture.failedFuture(
+                                        new MergepoolException(ErrorCode.UNAVAILABLE, "key=" + arguments[0]))
+                                : new CompletableFuture<>()));
+
+        CompletableFuture<?> call = process.listReservations();
+        process.fixture.advanceSeconds(waitSeconds);
+
+        assertThat(call.exceptionNow()).hasMessageContaining("UNAVAILABLE").hasMessageContaining(expectedMessage);
     }
 
     @Test

@@ -145,6 +145,7 @@ public final class SchedulerFixture {
         final StreamObserver<ExecutorUpdate> updates = connector.connectExecutor(this);
         public boolean isPaused;
         boolean ignoresPreemption;
+        int abortCount;
         float busyFraction;
         public boolean isClosed;
         boolean isDrainRequested;
@@ -192,6 +193,11 @@ public final class SchedulerFixture {
             directive
                     .getAssignmentsList()
                     .forEach(assignment -> assignments.put(assignment.getAssignmentId(), assignment));
+            for (long assignmentId : directive.getAbortedAssignmentIdsList()) {
+                abortCount++;
+                loop.schedule(
+                        Duration.ofSeconds(3), () -> endAssignment(assignmentId, AssignmentEnd.Reason.INTERRUPTED));
+            }
             for (long assignmentId : directive.getPreemptedAssignmentIdsList()) {
                 if (!ignoresPreemption) {
                     loop.execute(() -> endAssignment(assignmentId, AssignmentEnd.Reason.INTERRUPTED));

@@ -103,6 +103,20 @@ class SchedulerServerTest {
     }
 
     @Test
+    void refusesCapThatArrivesAfterLaterOne() {
+        var admin = PoolAdminServiceGrpc.newBlockingStub(openChannel(secrets.adminToken()));
+        PoolCap liftedCap = PoolCap.newBuilder()
+                .setExpectedVersion(
+                        admin.getPoolStatus(Empty.getDefaultInstance()).getCapVersion())
+                .build();
+        var _ = admin.capPoolSize(liftedCap);
+
+        assertThatThrownBy(() -> admin.capPoolSize(
+                        liftedCap.toBuilder().setDurationSeconds(60).build()))
+                .hasMessageContaining("expected_version=");
+    }
+
+    @Test
     void refusesStreamOnStandbyThatKnowsNoActiveScheduler() throws Exception {
         server.setActive(false);
         var call = PoolServiceGrpc.newBlockingV2Stub(openChannel(secrets.clusterSecret()))

@@ -125,8 +125,12 @@ final class SimulatedCluster {
     }
 
     SimulatedExecutor startExecutor(String name, int slotCount) {
+        return startExecutor(name, slotCount, /* maxOverlappedJobCount= */ slotCount);
+    }
+
+    SimulatedExecutor startExecutor(String name, int slotCount, int maxOverlappedJobCount) {
         Optional.ofNullable(executorsByName.get(name)).ifPresent(executor -> executor.process.kill());
-        SimulatedExecutor executor = new SimulatedExecutor(this, name, slotCount);
+        SimulatedExecutor executor = new SimulatedExecutor(this, name, slotCount, maxOverlappedJobCount);
         executorsByName.put(name, executor);
         return executor;
     }

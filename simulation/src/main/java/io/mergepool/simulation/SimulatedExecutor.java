@@ -24,9 +24,11 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** The production executor state machine. Its merges are real, and their uploads are spread over simulated time. */
@@ -45,14 +47,20 @@ final class SimulatedExecutor {
     final SimulatedProcess process;
     final ExecutorWorker worker;
 
+    Supplier<Defect> defectSource;
+
+    /** Returns the error of this executor's reads of a file, given its name. */
+    Function<String, Optional<ErrorCode>> readFaults = _ -> Optional.empty();
+
     private final SimulatedCluster cluster;
     private final Simulator simulator;
     private final ObjectStore store;
     private final Set<Merge> runningMerges = new LinkedHashSet<>();
 
-    SimulatedExecutor(SimulatedCluster cluster, String name, int slotCount) {
+    SimulatedExecutor(SimulatedCluster cluster, String name, int slotCount, int maxOverlappedJobCount) {
         this.cluster = cluster;
         this.simulator = cluster.simulator;
+        defectSource = cluster::drawDefect;
         process = new SimulatedProcess(simulator, name);
         store = cluster.bucket.createClient(process);
         worker = new ExecutorWorker(
@@ -61,7 +69,7 @@ final class SimulatedExecutor {
                 List.of(directives -> cluster.connectScheduler(process, directives, Scheduler::connectExecutor)),
                 name,
                 slotCount,
-                /* maxOverlappedJobCount= */ slotCount,
+                maxOverlappedJobCount,
                 RemoteOwner::new,
                 this::startMerge);
         worker.start();
@@ -97,12 +105,13 @@ final class SimulatedExecutor {
         final CompletableFuture<Checkpoint> result = new CompletableFuture<>();
         private final CompletableFuture<Void> finalUploadStart = new CompletableFuture<>();
         private final AttemptGrant grant;
-        private final Defect defect = cluster.drawDefect();
+        private final Defect defect = defectSource.get();
         private final Deque<MergeStep> steps = new ArrayDeque<>();
         private Duration stepDuration = Duration.ZERO;
         private Checkpoint checkpoint;
         private long progressCounter;
         private boolean isInterrupted;
+        private boolean isUploading;
 
         Merge(AttemptGrant grant, AttemptLease lease) {
             this.grant = grant;
@@ -124,6 +133,16 @@ final class SimulatedExecutor {
         }
 
         void readInputs() {
+            for (FileMetadata input : grant.getSpecification().getInputsList()) {
+                Optional<ErrorCode> code = readFaults.apply(input.getName());
+                if (code.isPresent()) {
+                    process.schedule(
+                            WORK_INTERVAL,
+                            () -> result.completeExceptionally(new MergepoolException(
+                                    code.get(), "Input %s: injected fault".formatted(input.getName()))));
+                    return;
+                }
+            }
             try {
                 steps.addAll(MergeStep.computeSteps(cluster.bucket, grant));
             } catch (RuntimeException error) {
@@ -159,11 +178,13 @@ final class SimulatedExecutor {
             if (steps.isEmpty()) {
                 finalUploadStart.complete(null);
             }
+            isUploading = true;
             var _ = CompletableFuture.allOf(step.files().stream()
                             .skip(defect == Defect.SKIP_UPLOAD ? 1 : 0)
                             .map(file -> store.put(file.metadata().getName(), ByteBuffer.wrap(file.data())))
                             .toArray(CompletableFuture<?>[]::new))
                     .whenComplete((_, error) -> process.execute(() -> {
+                        isUploading = false;
                         if (error == null) {
                             finishStep(step.checkpoint());
                         } else {
@@ -189,6 +210,11 @@ final class SimulatedExecutor {
         @Override
         public MergeRunner.MergeProgress getProgress() {
             return new MergeRunner.MergeProgress(progressCounter, 0, checkpoint, 0);
+        }
+
+        @Override
+        public boolean isTransferring() {
+            return isUploading;
         }
 
         @Override

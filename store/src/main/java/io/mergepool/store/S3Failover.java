@@ -71,6 +71,9 @@ final class S3Failover {
     }
 
     private static int getPrecedence(MergepoolException error) {
+        if (StoreHealth.isObjectDamaged(error)) {
+            return -1;
+        }
         return switch (FailureKind.classifyError(error)) {
             case FULL -> 0;
             case THROTTLED -> 1;

@@ -152,18 +152,31 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public CompletableFuture<byte[]> getRange(String key, long offset, int length, IntFunction<byte[]> allocator) {
-        return sendRead(() -> bucket.getRange(key, offset, length, allocator), length);
+        return sendRangeRead(() -> bucket.getRange(key, offset, length, allocator), length);
     }
 
     @Override
     public CompletableFuture<ObjectRange> getRangeWithEtag(
             String key, long offset, int length, IntFunction<byte[]> allocator) {
-        return sendRead(() -> bucket.getRangeWithEtag(key, offset, length, allocator), length);
+        return sendRangeRead(() -> bucket.getRangeWithEtag(key, offset, length, allocator), length);
     }
 
     @Override
     public CompletableFuture<Optional<ObjectAttributes>> getAttributes(String key) {
         return sendRead(() -> bucket.getAttributes(key), 0);
+    }
+
+    /** The store's proof that a range is lost is final, like a wrong checksum of its bytes. */
+    private <T> CompletableFuture<T> sendRangeRead(Supplier<CompletableFuture<T>> attempt, int length) {
+        return sendRead(() -> attempt.get().exceptionallyCompose(S3ObjectStore::convertDamage), length);
+    }
+
+    private static <T> CompletableFuture<T> convertDamage(Throwable failure) {
+        MergepoolException error = GrpcErrors.toMergepoolException(failure);
+        return CompletableFuture.failedFuture(
+                StoreHealth.isObjectDamaged(error)
+                        ? new MergepoolException(ErrorCode.CORRUPT_DATA, String.valueOf(error.getMessage()))
+                        : error);
     }
 
     private <T> CompletableFuture<T> sendRead(Supplier<CompletableFuture<T>> attempt, int expectedBytes) {

@@ -15,9 +15,13 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.hc.client5.http.utils.DateUtils;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** What the requests of one process have seen of its store. Times are those of the callers' event loops. Thread-safe. */
 public final class StoreHealth {
+    /** The blob service's error code for a block that none of its holders has intact. */
+    public static final String DAMAGED_OBJECT_ERROR_CODE = "ObjectDamaged";
+
     /** Longer than the backoff of a throttled request, so that continued throttling leaves no gap. */
     private static final Duration THROTTLING_WINDOW = Duration.ofSeconds(5);
     /** Longer than a blob server's failover and than two attempts that time out. */
@@ -41,6 +45,12 @@ public final class StoreHealth {
     /** Returns whether {@code error} is the answer of a store that has no space. */
     public static boolean isStoreFull(MergepoolException error) {
         return FailureKind.classifyError(error) == FailureKind.FULL;
+    }
+
+    /** Returns whether {@code error} is the answer of a store that has lost the requested bytes. */
+    static boolean isObjectDamaged(MergepoolException error) {
+        return error.getCause() instanceof S3Exception response
+                && S3Failover.getErrorCode(response).equals(DAMAGED_OBJECT_ERROR_CODE);
     }
 
     /** Returns the store's clock as of its latest response, if it sends one. */

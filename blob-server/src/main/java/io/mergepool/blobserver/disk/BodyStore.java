@@ -310,7 +310,7 @@ public final class BodyStore implements Closeable {
     }
 
     private static S3Error createMissingError(BodyId id) {
-        return S3Error.createUnavailable("No intact replica: etag=" + ObjectIndex.formatEtag(id));
+        return S3Error.createMissingReplica("No intact replica: etag=" + ObjectIndex.formatEtag(id));
     }
 
     @Override

@@ -98,10 +98,7 @@ public final class PeerConnection extends FrameHandler<PeerResponse> {
         payload.release();
         String message = "server=%s: %s".formatted(peerName, response.getErrorMessage());
         if (call != null) {
-            boolean isFull = response.getErrorStatus() == S3Error.INSUFFICIENT_STORAGE;
-            call.reply()
-                    .completeExceptionally(
-                            isFull ? S3Error.createStorageFull(message) : S3Error.createUnavailable(message));
+            call.reply().completeExceptionally(S3Error.createPeerError(response.getErrorStatus(), message));
         } else if (response.getCallId() == 0) {
             close(response.getErrorMessage());
         }

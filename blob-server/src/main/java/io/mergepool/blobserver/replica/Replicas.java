@@ -1,6 +1,9 @@
 package io.mergepool.blobserver.replica;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.mergepool.blobserver.BlobServerConfig;
+import io.mergepool.blobserver.S3Error;
 import io.mergepool.blobserver.disk.BodyStore;
 import io.mergepool.blobserver.disk.BodyWriter;
 import io.mergepool.blobserver.disk.ChunkCache;
@@ -27,12 +30,17 @@ import java.util.concurrent.CompletableFuture;
 public final class Replicas {
     static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(10);
     private static final int CRITICAL_CALLS_PER_RANK = 4;
+    private static final int MAX_LOST_BLOCK_COUNT = 1024;
 
     private final BlobServerConfig config;
     private final BodyStore bodies;
     private final ChunkCache cache;
     private final Peers peers;
     private final List<Peer> successors;
+
+    /** The offset of the last block of a body that no holder had intact. */
+    private final Cache<BodyId, Long> lostBlockOffsets =
+            CacheBuilder.newBuilder().maximumSize(MAX_LOST_BLOCK_COUNT).build();
 
     public Replicas(BlobServerConfig config, BodyStore bodies, ChunkCache cache, Peers peers) {
         this.cache = cache;
@@ -104,13 +112,34 @@ public final class Replicas {
         return cache;
     }
 
-    /** Returns verified bytes from this server or else from another holder. The caller releases them. */
+    /**
+     * Returns verified bytes from this server or else from another holder. The caller releases them. The error is a {@linkplain
+     * S3Error#isMissingReplica missing replica} only if every holder has answered so.
+     */
     public CompletableFuture<ByteBuf> readChunk(Body body, long offset, int length) {
         int blockBytes = BodyStore.computeBlockBytes(body.getSizeBytes());
-        CompletableFuture<ByteBuf> result = readFromOneHolder(body, offset, length);
         return offset % blockBytes + length <= blockBytes
-                ? result
-                : result.exceptionallyCompose(_ -> readBlocks(body, offset, length, blockBytes));
+                ? readBlock(body, offset, length)
+                : readFromOneHolder(body, offset, length)
+                        .exceptionallyCompose(_ -> readBlocks(body, offset, length, blockBytes));
+    }
+
+    /** Fails like {@link #readChunk} if an earlier read found a lost block in the range, and that block is still unreadable. */
+    public CompletableFuture<Void> recheckLostBlock(Body body, long startOffset, long endOffset) {
+        Long offset = lostBlockOffsets.getIfPresent(body.getId());
+        return offset == null
+                        || offset >= endOffset
+                        || offset + BodyStore.computeBlockBytes(body.getSizeBytes()) <= startOffset
+                ? CompletableFuture.completedFuture(null)
+                : readBlock(body, offset, 1).thenAccept(ByteBuf::release);
+    }
+
+    private CompletableFuture<ByteBuf> readBlock(Body body, long offset, int length) {
+        return readFromOneHolder(body, offset, length).whenComplete((_, error) -> {
+            if (error != null && S3Error.isMissingReplica(error)) {
+                lostBlockOffsets.put(body.getId(), offset - offset % BodyStore.computeBlockBytes(body.getSizeBytes()));
+            }
+        });
     }
 
     /** Every holder may have another of the blocks damaged. */
@@ -120,7 +149,7 @@ public final class Replicas {
         for (long start = offset; start < offset + length; start += blockBytes - start % blockBytes) {
             long blockOffset = start;
             int blockLength = (int) Math.min(offset + length - start, blockBytes - start % blockBytes);
-            result = result.thenCompose(_ -> readFromOneHolder(body, blockOffset, blockLength))
+            result = result.thenCompose(_ -> readBlock(body, blockOffset, blockLength))
                     .thenApply(block -> {
                         chunk.writeBytes(block);
                         block.release();
@@ -138,7 +167,10 @@ public final class Replicas {
         CompletableFuture<ByteBuf> result = bodies.readChunk(body.getId(), offset, length);
         for (String holder : body.getHoldersList()) {
             if (!holder.equals(config.name())) {
-                result = result.exceptionallyCompose(_ -> readFromPeer(peers.getPeer(holder), body, offset, length));
+                result = result.exceptionallyCompose(
+                        earlierError -> readFromPeer(peers.getPeer(holder), body, offset, length)
+                                .exceptionallyCompose(error -> CompletableFuture.failedFuture(
+                                        S3Error.isMissingReplica(earlierError) ? error : earlierError)));
             }
         }
         return result;

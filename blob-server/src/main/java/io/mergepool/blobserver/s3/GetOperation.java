@@ -24,6 +24,7 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.ReferenceCountUtil;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** GetObject and HeadObject. Every byte is verified before it is sent. */
 final class GetOperation implements S3Operation {
@@ -60,21 +61,30 @@ final class GetOperation implements S3Operation {
 
     @Override
     public CompletableFuture<Void> execute(int bodyChecksum) {
-        return lookUpAndSend(1);
+        return lookUpAndSend(1, null);
     }
 
-    private CompletableFuture<Void> lookUpAndSend(int attemptNumber) {
+    /** @param missingBody the body of the previous attempt, if none of its holders had a requested block */
+    private CompletableFuture<Void> lookUpAndSend(int attemptNumber, @Nullable Body missingBody) {
         return metadata.execute(
                         MetadataRequest.newBuilder().setLookupKey(request.key()).build())
                 .thenCompose(result -> {
                     if (result.getOutcome() == Outcome.NO_SUCH_KEY) {
                         throw S3Error.createNoSuchKey(request.key());
                     }
-                    return sendObject(result.getObjects(0))
-                            .exceptionallyCompose(
-                                    error -> exchange.isResponseStarted() || attemptNumber == MAX_ATTEMPT_COUNT
-                                            ? failedFuture(error)
-                                            : lookUpAndSend(attemptNumber + 1));
+                    Body body = result.getObjects(0).getBody();
+                    return sendObject(result.getObjects(0)).exceptionallyCompose(error -> {
+                        boolean isMissing = S3Error.isMissingReplica(error);
+                        String message = S3Error.convertError(error).getMessage();
+                        if (isMissing && body.equals(missingBody)) {
+                            // It was the current body before and after the previous read, so it had not been freed.
+                            throw S3Error.createObjectDamaged(message);
+                        }
+                        if (exchange.isResponseStarted() || attemptNumber == MAX_ATTEMPT_COUNT) {
+                            return failedFuture(isMissing ? S3Error.createUnavailable(message) : error);
+                        }
+                        return lookUpAndSend(attemptNumber + 1, isMissing ? body : null);
+                    });
                 });
     }
 
@@ -105,9 +115,15 @@ final class GetOperation implements S3Operation {
             return exchange.sendEmptyResponse(response);
         }
         Runnable reservation = budget.reserveMemory(length, !TransferClass.isLarge(length));
-        CompletableFuture<Void> result = new CompletableFuture<>();
-        sendChunks(response, body, range.startOffset(), range.endOffset(), completedFuture(null), result);
-        return result.whenComplete((_, _) -> reservation.run());
+        // After the first chunk an error can only close the connection, so the client's repeat learns of a later block
+        // first.
+        return replicas.recheckLostBlock(body, range.startOffset(), range.endOffset())
+                .thenCompose(_ -> {
+                    CompletableFuture<Void> result = new CompletableFuture<>();
+                    sendChunks(response, body, range.startOffset(), range.endOffset(), completedFuture(null), result);
+                    return result;
+                })
+                .whenComplete((_, _) -> reservation.run());
     }
 
     /** Reads the chunk at {@code offset} while the socket is still accepting the previous one. */

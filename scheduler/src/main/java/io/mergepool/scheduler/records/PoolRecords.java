@@ -1,8 +1,10 @@
 package io.mergepool.scheduler.records;
 
 import io.grpc.stub.StreamObserver;
+import io.mergepool.common.ErrorCode;
 import io.mergepool.common.EventLoop;
 import io.mergepool.common.GrpcErrors;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.PoolRecordServiceGrpc;
 import io.mergepool.protocol.PoolReservation;
@@ -17,6 +19,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,6 +32,11 @@ public final class PoolRecords extends PoolRecordServiceGrpc.PoolRecordServiceIm
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
     private static final Duration DAMAGED_POLL_INTERVAL = Duration.ofSeconds(30);
     private static final Duration FLUSH_INTERVAL = Duration.ofSeconds(10);
+
+    /** After either timeout a call fails with UNAVAILABLE, and its client tries another scheduler. */
+    static final Duration READ_RETRY_TIMEOUT = Duration.ofSeconds(3);
+
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
 
     /** One term of the active scheduler. Called on the event loop. */
     public interface Term {
@@ -83,44 +92,41 @@ public final class PoolRecords extends PoolRecordServiceGrpc.PoolRecordServiceIm
         if (polledTerm.equals(term)) {
             var _ = reservations.listReservations().whenComplete((list, error) -> {
                 if (error == null) {
-                    polledTerm.setReservations(list);
+                    polledTerm.setReservations(list.getReservationsList());
                 } else {
                     LOGGER.error(
                             "Cannot read the pool's reservations: {}",
                             GrpcErrors.toMergepoolException(error).getMessage());
                 }
-                loop.schedule(
-                        error == null ? POLL_INTERVAL : DAMAGED_POLL_INTERVAL, () -> pollReservations(polledTerm));
+                boolean isDamaged = error != null && MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA);
+                loop.schedule(isDamaged ? DAMAGED_POLL_INTERVAL : POLL_INTERVAL, () -> pollReservations(polledTerm));
             });
         }
     }
 
     @Override
     public void setReservation(PoolReservation request, StreamObserver<Empty> response) {
-        answerCall(response, () -> reservations.setReservation(request).thenApply(_ -> Empty.getDefaultInstance()));
+        answerCall(
+                response,
+                hasEnded -> reservations.setReservation(request, hasEnded).thenApply(_ -> Empty.getDefaultInstance()));
     }
 
     @Override
     public void deleteReservation(ReservationReference request, StreamObserver<Empty> response) {
         answerCall(
                 response,
-                () -> reservations.deleteReservation(request.getName()).thenApply(_ -> Empty.getDefaultInstance()));
+                hasEnded ->
+                        reservations.deleteReservation(request, hasEnded).thenApply(_ -> Empty.getDefaultInstance()));
     }
 
     @Override
     public void listReservations(Empty request, StreamObserver<PoolReservations> response) {
-        answerCall(
-                response,
-                () -> reservations
-                        .listReservations()
-                        .thenApply(list -> PoolReservations.newBuilder()
-                                .addAllReservations(list)
-                                .build()));
+        answerCall(response, _ -> reservations.listReservations());
     }
 
     @Override
     public void getUsage(UsageQuery request, StreamObserver<PoolUsage> response) {
-        answerCall(response, () -> usage.readUsage(request));
+        answerCall(response, _ -> usage.readUsage(request));
     }
 
     @Override
@@ -132,7 +138,17 @@ public final class PoolRecords extends PoolRecordServiceGrpc.PoolRecordServiceIm
         return CompletableFuture.supplyAsync(action, loop).thenCompose(result -> result);
     }
 
-    private <T> void answerCall(StreamObserver<T> response, Supplier<CompletableFuture<T>> action) {
-        GrpcErrors.sendResult(response, callOnLoop(action));
+    /** @param action its argument returns whether the call has timed out */
+    private <T> void answerCall(StreamObserver<T> response, Function<BooleanSupplier, CompletableFuture<T>> action) {
+        GrpcErrors.sendResult(response, callOnLoop(() -> {
+            CompletableFuture<T> timeout = new CompletableFuture<>();
+            CompletableFuture<T> result = action.apply(timeout::isDone);
+            EventLoop.Timer timer = loop.schedule(
+                    CALL_TIMEOUT,
+                    () -> timeout.completeExceptionally(new MergepoolException(
+                            ErrorCode.UNAVAILABLE,
+                            "The scheduler's store has not answered within %d s".formatted(CALL_TIMEOUT.toSeconds()))));
+            return result.applyToEither(timeout, Function.identity()).whenComplete((_, _) -> timer.cancel());
+        }));
     }
 }

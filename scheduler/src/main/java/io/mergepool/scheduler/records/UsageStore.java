@@ -87,7 +87,7 @@ final class UsageStore {
         return store.list(getDayPrefix(query.getEpochDay())).thenCompose(objects -> {
             UsageTotals totals = new UsageTotals();
             List<CompletableFuture<Void>> reads = new ArrayList<>();
-            objects.forEach(summary -> reads.add(store.get(summary.key())
+            objects.forEach(summary -> reads.add(store.get(summary.key(), PoolRecords.READ_RETRY_TIMEOUT)
                     .thenAccept(object -> object.stream()
                             .map(stored ->
                                     StoredMessages.decodeMessage(summary.key(), stored.body(), PoolUsage.parser()))

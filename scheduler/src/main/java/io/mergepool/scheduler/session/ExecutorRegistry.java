@@ -62,6 +62,15 @@ public final class ExecutorRegistry {
         }
     }
 
+    /** Counts an executor as faulty until a job that fails only there can have run on another, which shows which is to blame. */
+    public void suspectExecutor(String name, long nowNanos) {
+        ExecutorSession executor = findExecutor(name);
+        if (executor != null) {
+            executor.recordRepeatedJobFailure(nowNanos);
+            updateSuspensions(nowNanos);
+        }
+    }
+
     private void addToIndex(ExecutorSession executor) {
         if (executor.countFreeSlots() > 0) {
             executorsWithFreeSlot.add(executor);

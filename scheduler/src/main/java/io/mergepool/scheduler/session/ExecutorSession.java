@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /** A connected executor. */
 public final class ExecutorSession extends PeerSession<ExecutorDirective> {
@@ -29,6 +30,9 @@ public final class ExecutorSession extends PeerSession<ExecutorDirective> {
 
     private static final int MAX_UNREACHABLE_COUNT = 3;
     private static final long AVOIDANCE_NANOS = Duration.ofSeconds(10).toNanos();
+
+    /** The time within which a job gets another executor's slot. */
+    private static final long SUSPICION_NANOS = Duration.ofSeconds(30).toNanos();
 
     public final Map<Long, SlotAssignment> assignments = new LinkedHashMap<>();
     public final ExecutorDirective.Builder directive = ExecutorDirective.newBuilder();
@@ -58,6 +62,9 @@ public final class ExecutorSession extends PeerSession<ExecutorDirective> {
     private long lastEndNanos;
     private boolean isLastFailureOwn;
 
+    /** When a job was last submitted that has failed repeatedly on this executor, and on no other. */
+    private OptionalLong suspicionNanos = OptionalLong.empty();
+
     /** The groups whose latest assignment ended as UNREACHABLE within AVOIDANCE_NANOS, by label, with the time of that end. */
     final Map<String, Long> failureNanosByGroup = new HashMap<>();
 
@@ -78,6 +85,22 @@ public final class ExecutorSession extends PeerSession<ExecutorDirective> {
         assignments.remove(assignment.id);
         heldSlots -= assignment.slotFraction;
         overlappedJobCount -= assignment.isOverlapped ? 1 : 0;
+    }
+
+    public void addPreemption(SlotAssignment victim) {
+        if (victim.isAborted) {
+            directive.addAbortedAssignmentIds(victim.id);
+        } else {
+            directive.addPreemptedAssignmentIds(victim.id);
+        }
+    }
+
+    void recordRepeatedJobFailure(long nowNanos) {
+        suspicionNanos = OptionalLong.of(nowNanos);
+    }
+
+    private boolean isSuspected(long nowNanos) {
+        return suspicionNanos.isPresent() && nowNanos - suspicionNanos.getAsLong() < SUSPICION_NANOS;
     }
 
     /** @param isOwnFault whether the assignment failed, and its node's jobs do not fail on other executors */
@@ -104,11 +127,11 @@ public final class ExecutorSession extends PeerSession<ExecutorDirective> {
 
     /** An executor that fails every attempt at once is always the least loaded, and would receive every job first. */
     public boolean isFailing(long nowNanos) {
-        return hasFailedRepeatedly() && nowNanos - lastEndNanos < AVOIDANCE_NANOS;
+        return (hasFailedRepeatedly() && nowNanos - lastEndNanos < AVOIDANCE_NANOS) || isSuspected(nowNanos);
     }
 
     boolean isFaulty(long nowNanos) {
-        return isLastFailureOwn && isFailing(nowNanos);
+        return (isLastFailureOwn && isFailing(nowNanos)) || isSuspected(nowNanos);
     }
 
     int countActiveSlots() {

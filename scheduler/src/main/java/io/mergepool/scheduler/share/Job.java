@@ -34,13 +34,14 @@ public final class Job {
     /** An executor has found that the job is not short, whatever its owner's descriptors say. */
     boolean needsSlot;
 
-    /** The executors that could not reach the job's owner or store. The next assignment prefers any other. */
-    public Set<String> avoidedExecutorNames = Set.of();
+    /** The executors on which the job has failed, or that could not reach its owner or store. The next assignment prefers any other. */
+    public Set<String> avoidedExecutorNames;
 
     Job(NodeSession node, GroupQueue queue, long sequence, JobDescriptor descriptor) {
         this.node = node;
         this.queue = queue;
         this.sequence = sequence;
         this.descriptor = descriptor;
+        this.avoidedExecutorNames = Set.copyOf(descriptor.getFailedExecutorNamesList());
     }
 }

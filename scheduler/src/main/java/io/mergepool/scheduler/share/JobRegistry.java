@@ -8,6 +8,7 @@ import io.mergepool.protocol.AssignmentEnd;
 import io.mergepool.protocol.DeferredDemand;
 import io.mergepool.protocol.JobDescriptor;
 import io.mergepool.protocol.TenantPolicy;
+import io.mergepool.scheduler.session.ExecutorRegistry;
 import io.mergepool.scheduler.session.ExecutorSession;
 import io.mergepool.scheduler.session.NodeSession;
 import java.time.Duration;
@@ -21,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +44,7 @@ public final class JobRegistry {
     private final EventLoop loop;
     private final int defaultMaxQueuedJobCount;
     private final Consumer<NodeSession> refusalListener;
-    private final BooleanSupplier canPoolOverlapJob;
+    private final ExecutorRegistry executors;
 
     private final Map<TenantKey, Tenant> tenants = new LinkedHashMap<>();
     private final Map<QueueKey, GroupQueue> queues = new LinkedHashMap<>();
@@ -69,8 +69,8 @@ public final class JobRegistry {
             EventLoop loop,
             int defaultMaxQueuedJobCount,
             Consumer<NodeSession> refusalListener,
-            BooleanSupplier canPoolOverlapJob) {
-        this.canPoolOverlapJob = canPoolOverlapJob;
+            ExecutorRegistry executors) {
+        this.executors = executors;
         this.loop = loop;
         this.defaultMaxQueuedJobCount = defaultMaxQueuedJobCount;
         this.refusalListener = refusalListener;
@@ -254,12 +254,26 @@ public final class JobRegistry {
         }
     }
 
+    private static void unmarkOldestEnding(ExecutorSession executor) {
+        executor.assignments.values().stream()
+                .filter(assignment -> assignment.isEnding)
+                .findFirst()
+                .ifPresent(assignment -> {
+                    assignment.isEnding = false;
+                    executor.endingCount--;
+                    assignment.queue.addAssignment(assignment);
+                });
+    }
+
     /** Returns whether the job has failed, and no other executor fails the jobs of its node. */
     public boolean endAssignment(SlotAssignment assignment, AssignmentEnd end) {
         if (assignment.isOverlapped && end.getBusyFraction() > 0) {
             assignment.queue.recordBusyFraction(end.getBusyFraction());
         }
         Job job = removeAssignment(assignment);
+        if (end.getReason() == AssignmentEnd.Reason.SLOT_BUSY) {
+            unmarkOldestEnding(assignment.executor);
+        }
         if (job == null) {
             return false;
         }
@@ -270,7 +284,7 @@ public final class JobRegistry {
         }
         switch (end.getReason()) {
             case FINISHED -> holdJob(job, FINISHED_HOLD);
-            case INTERRUPTED -> enqueueJob(job);
+            case INTERRUPTED, SLOT_BUSY -> enqueueJob(job);
             case NEEDS_SLOT -> {
                 job.needsSlot = true;
                 updateDescriptor(job, job.descriptor);
@@ -312,7 +326,7 @@ public final class JobRegistry {
         TenantKey tenantKey = new TenantKey(tenantName, deploymentId.isEmpty() ? groupName : deploymentId);
         return queues.computeIfAbsent(new QueueKey(tenantKey, groupName), _ -> {
             Tenant tenant = tenants.computeIfAbsent(tenantKey, _ -> new Tenant(loop.getNanoTime()));
-            GroupQueue queue = new GroupQueue(tenant, tenantName, groupName, deploymentId, canPoolOverlapJob);
+            GroupQueue queue = new GroupQueue(tenant, tenantName, groupName, deploymentId, executors::canOverlapJob);
             tenant.queues.add(queue);
             return queue;
         });
@@ -322,6 +336,9 @@ public final class JobRegistry {
         Job job = new Job(node, queue, nextSequence++, descriptor);
         jobs.put(descriptor.getJobId(), job);
         node.jobs.add(job);
+        if (descriptor.getFailedExecutorNamesCount() > 1 && job.avoidedExecutorNames.size() == 1) {
+            executors.suspectExecutor(descriptor.getFailedExecutorNames(0), loop.getNanoTime());
+        }
         return job;
     }
 

@@ -29,6 +29,9 @@ public final class PreemptionRound {
     /** A preempted job that has not stopped after this time is no longer expected to free its slot. */
     private static final long CHECKPOINT_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
+    /** Longer than the 10 s that an executor gives a small merge of delta files. */
+    private static final long ABORT_DELAY_NANOS = Duration.ofSeconds(12).toNanos();
+
     /** A time-shared slot changes tenant when their lags differ by this much. */
     private static final double ROTATION_LAG_SLOT_SECONDS = 4;
 
@@ -71,7 +74,7 @@ public final class PreemptionRound {
         this.nowNanos = nowNanos;
     }
 
-    /** Marks the selected assignments as preempted and returns them. Call it only after filling the free slots. */
+    /** Marks the selected assignments as preempted or aborted, and returns them. Call it only after filling the free slots. */
     public static List<SlotAssignment> selectVictims(
             Collection<Tenant> tenants,
             FairShare fairShare,
@@ -82,6 +85,7 @@ public final class PreemptionRound {
         PreemptionRound round = new PreemptionRound(tenants, fairShare, filter, preemptionDelay, nowNanos);
         round.enforceSlotLimits();
         round.countPendingSlots();
+        round.abortOverdueVictims();
         round.restoreShareFloors(fairShare.countExcessJobs(freeSlotCount));
         round.rotateSharedSlots();
         round.promoteUrgentJobs();
@@ -114,15 +118,58 @@ public final class PreemptionRound {
         }
     }
 
+    private int countMissingSlots(Tenant tenant) {
+        return Math.clamp(
+                fairShare.getShareFloor(tenant) - (long) tenant.getHeldSlots(), 0, tenant.countQueuedJobs(filter));
+    }
+
+    /** A long sort or a slow transfer can precede a victim's checkpoint, and a tenant below its floor must not wait for that. */
+    private void abortOverdueVictims() {
+        long missingSlotCount = 0;
+        for (Tenant tenant : tenants) {
+            if (nowNanos - tenant.floorMetAtNanos >= ABORT_DELAY_NANOS && tenant.canStartJob(filter)) {
+                missingSlotCount += countMissingSlots(tenant);
+            }
+        }
+        if (missingSlotCount == 0) {
+            return;
+        }
+        List<SlotAssignment> candidates = new ArrayList<>();
+        for (Tenant tenant : tenants) {
+            long stoppingCount = streamWholeSlots(tenant.queues)
+                    .filter(assignment ->
+                            assignment.isAborted && assignment.queue.stoppingAssignments.contains(assignment))
+                    .count();
+            missingSlotCount -= stoppingCount;
+            long excessCount = (long) tenant.getHeldSlots() - fairShare.getShareFloor(tenant) - stoppingCount;
+            // A tenant's oldest merge always reaches its checkpoint, so that repeated aborts cannot prevent all
+            // progress.
+            streamWholeSlots(tenant.queues)
+                    .sorted(Comparator.comparingLong(assignment -> assignment.startedAtNanos))
+                    .skip(1)
+                    .filter(assignment -> assignment.isPreempted
+                            && !assignment.isAborted
+                            && nowNanos - assignment.preemptedAtNanos >= ABORT_DELAY_NANOS)
+                    .sorted(VICTIM_ORDER)
+                    .limit(Math.max(0, excessCount))
+                    .forEach(candidates::add);
+        }
+        candidates.stream()
+                .sorted(VICTIM_ORDER)
+                .limit(Math.max(0, missingSlotCount))
+                .forEach(victim -> {
+                    victim.isAborted = true;
+                    preemptAssignment(victim);
+                    pendingSlotCount++;
+                });
+    }
+
     /** Takes slots from the tenants furthest above their shares, for waiting tenants and for overlapped jobs. */
     private void restoreShareFloors(int excessJobCount) {
         int missingSlotCount = excessJobCount;
         for (Tenant tenant : tenants) {
             if (hasWaited(tenant, tenant.floorMetAtNanos) || hasWaitedRepeatedly(tenant)) {
-                missingSlotCount += Math.clamp(
-                        fairShare.getShareFloor(tenant) - (long) tenant.getHeldSlots(),
-                        0,
-                        tenant.countQueuedJobs(filter));
+                missingSlotCount += countMissingSlots(tenant);
             }
         }
         int victimCount = missingSlotCount - claimPendingSlots(missingSlotCount);
@@ -237,9 +284,13 @@ public final class PreemptionRound {
 
     /** Returns the assignments whose preemption would free a whole slot. */
     private Stream<SlotAssignment> streamPreemptible(List<GroupQueue> queues) {
+        return streamWholeSlots(queues).filter(this::isPreemptible);
+    }
+
+    private static Stream<SlotAssignment> streamWholeSlots(List<GroupQueue> queues) {
         return queues.stream()
                 .flatMap(queue -> queue.assignments.stream())
-                .filter(assignment -> !assignment.isOverlapped && isPreemptible(assignment));
+                .filter(assignment -> !assignment.isOverlapped);
     }
 
     private boolean isPreemptible(SlotAssignment assignment) {

@@ -22,6 +22,9 @@ public final class SlotAssignment {
     boolean isPreempted;
     long preemptedAtNanos;
 
+    /** It was preempted, and has been told to stop without a checkpoint. */
+    public boolean isAborted;
+
     SlotAssignment(
             long id,
             ExecutorSession executor,

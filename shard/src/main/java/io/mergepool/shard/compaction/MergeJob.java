@@ -1,5 +1,6 @@
 package io.mergepool.shard.compaction;
 
+import com.google.common.collect.EvictingQueue;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.AttemptToken;
 import io.mergepool.protocol.Checkpoint;
@@ -13,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +75,8 @@ public final class MergeJob {
         }
     }
 
+    private static final int MAX_FAILED_EXECUTOR_COUNT = 8;
+
     final String id;
     final MergePolicy.Trigger trigger;
     final boolean isDeferrable;
@@ -107,6 +111,15 @@ public final class MergeJob {
 
     /** The consecutive reports of attempts for which the store had no space. */
     int fullStoreReportCount;
+
+    /** The consecutive attempts that were interrupted by failed reads of the same input. */
+    int unreadableInputCount;
+
+    /** The job was reduced to the inputs that it could not read, and does not count toward the shard's limits of jobs. */
+    boolean isIsolated;
+
+    /** The executor of each of the latest failures, oldest first. */
+    final Queue<String> failedExecutorNames = EvictingQueue.create(MAX_FAILED_EXECUTOR_COUNT);
 
     String executorName = "";
     double progressFraction;
@@ -143,11 +156,25 @@ public final class MergeJob {
         return inputs.size() < previousCount;
     }
 
+    List<FileMetadata> findInputsNamedInFailure() {
+        return inputs.stream()
+                .filter(input -> failureCause.contains(input.getName()))
+                .toList();
+    }
+
+    /** Records an attempt that a fault of the store, a link or its executor has ended. */
+    void recordInterruption(String cause) {
+        List<FileMetadata> earlierInputs = findInputsNamedInFailure();
+        failureCause = cause;
+        unreadableInputCount = findInputsNamedInFailure().equals(earlierInputs) ? unreadableInputCount + 1 : 1;
+    }
+
     /** Stores a valid checkpoint, unless it was overtaken in transit by a later one. */
     void advanceCheckpoint(Checkpoint reported) {
         if (reported.getInputRowCount() > checkpoint.getInputRowCount()) {
             checkpoint = reported;
             lostAttemptCount = 0;
+            unreadableInputCount = 0;
         }
     }
 

@@ -263,6 +263,7 @@ public final class MergePlanner {
         return jobs.getJobs().stream()
                 .filter(job -> !job.isBulkSort()
                         && job.isDeltaMerge() == isDeltaMerge
+                        && !job.isIsolated
                         && job.state != JobStatus.State.QUARANTINED)
                 .count();
     }
@@ -283,13 +284,12 @@ public final class MergePlanner {
         return createPolicy().createSpecification(shard.getManifest(), job.trigger, job.inputs);
     }
 
-    /** Reduces a quarantined job to the inputs that its failure names, if any, so that the others keep merging. */
+    /** Reduces a job that keeps failing to the inputs that its failure names, if any, so that the others keep merging. */
     void releaseHealthyInputs(MergeJob job) {
-        List<FileMetadata> damagedInputs = job.inputs.stream()
-                .filter(input -> job.failureCause.contains(input.getName()))
-                .toList();
+        List<FileMetadata> damagedInputs = job.findInputsNamedInFailure();
         if (!job.isBulkSort() && !damagedInputs.isEmpty() && damagedInputs.size() < job.inputs.size()) {
             job.inputs = damagedInputs;
+            job.isIsolated = true;
             job.checkpoint = Checkpoint.getDefaultInstance();
             job.specification = createPolicy().createSpecification(shard.getManifest(), job.trigger, damagedInputs);
             shard.getCollector().requestSweep();

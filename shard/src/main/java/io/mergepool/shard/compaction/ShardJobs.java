@@ -49,6 +49,9 @@ public final class ShardJobs {
      */
     private static final int MAX_LOST_ATTEMPT_COUNT = 3;
 
+    /** A store need not say that an object is damaged. After this many failed reads of one input, the others merge without it. */
+    private static final int MAX_UNREADABLE_INPUT_COUNT = 3;
+
     private static final int MAX_BACKOFF_FACTOR = 128;
     private static final Duration DESCRIPTOR_UPDATE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration MAX_DEFERRAL = Duration.ofMinutes(2);
@@ -231,6 +234,7 @@ public final class ShardJobs {
                 .setEstimatedWorkSeconds(JOB_OVERHEAD_SECONDS
                         + Math.max(inputBytes / MERGED_BYTES_PER_SECOND, logicalBytes / DECODED_BYTES_PER_SECOND))
                 .setIsShort(isShort(job))
+                .addAllFailedExecutorNames(job.failedExecutorNames)
                 .build();
         job.submissionNanos = context.loop.getNanoTime();
         if (!descriptor.equals(job.descriptor)) {
@@ -366,7 +370,11 @@ public final class ShardJobs {
             case INTERRUPTED -> {
                 job.state = JobStatus.State.QUEUED;
                 if (!request.getFailureCause().isEmpty()) {
-                    job.failureCause = request.getFailureCause();
+                    job.recordInterruption(request.getFailureCause());
+                    if (job.unreadableInputCount >= MAX_UNREADABLE_INPUT_COUNT
+                            && SafetyRule.UNREADABLE_INPUT_IS_ISOLATED.isEnforced()) {
+                        planner.releaseHealthyInputs(job);
+                    }
                 }
             }
             default -> failJob(job, request.getFailureCause());
@@ -440,6 +448,9 @@ public final class ShardJobs {
         context.environment.jobQueue().withdrawJob(job.id);
         job.runningAttempt = null;
         job.failureCause = cause;
+        if (SafetyRule.FAILED_JOB_MOVES_TO_ANOTHER_EXECUTOR.isEnforced()) {
+            job.failedExecutorNames.add(job.executorName);
+        }
         boolean isQuarantined = ++job.failureCount >= configuration.maxFailureCount();
         job.state = isQuarantined ? JobStatus.State.QUARANTINED : JobStatus.State.BACKOFF;
         // Backoff.computeDelay returns at least half of its limit.
@@ -461,6 +472,7 @@ public final class ShardJobs {
         if (isSuspended(job)) {
             job.failureCount = 0;
             job.lostAttemptCount = 0;
+            job.failedExecutorNames.clear();
             queueJob(job);
         }
     }
