@@ -139,6 +139,20 @@ final class OverlapTest {
     }
 
     @Test
+    void claimsNoSlotForLongJobOfPausedGroup() {
+        SchedulerFixture.FakeExecutor executor = fixture.new FakeExecutor("executor", 1, 4);
+        SchedulerFixture.FakeNode pausedNode = fixture.new FakeNode().setGroup("east", "east", "bucket");
+        node.setGroup("west", "west", "bucket");
+        pausedNode.setPolicy(createPolicy("sale", 1).setIsCompactionPaused(true));
+        pausedNode.submitJobs(createJob("sale", "runs", 0.6));
+        submitShortJobs("sale", 20);
+        replaceShortJobsPeriodically(executor);
+        fixture.advanceSeconds(5);
+
+        assertThat(listAssignments(executor, "sale")).hasSize(4);
+    }
+
+    @Test
     void reassignsOverlappedJobsOfLostExecutorAtOnce() {
         SchedulerFixture.FakeExecutor lostExecutor = fixture.new FakeExecutor("lost", 1, 4);
         submitShortJobs("sale", 4);

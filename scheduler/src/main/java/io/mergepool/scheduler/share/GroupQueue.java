@@ -136,9 +136,10 @@ public final class GroupQueue {
         return slots;
     }
 
-    /** Returns 1 if the most urgent job is long and no other holds a whole slot. Short jobs must not starve that one. */
+    /** Returns 1 if the most urgent job is long, may start, and no other holds a whole slot. Short jobs must not starve that one. */
     int countClaimedSlots() {
         return wholeSlotCount == 0
+                        && getSlotLimit() > 0
                         && !jobs.isEmpty()
                         && !jobs.first().descriptor.getIsShort()
                 ? 1
