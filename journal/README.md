@@ -39,6 +39,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [Changes of leader without a fault](false-leader-changes.md)
 - [Retries of store requests](store-retries.md)
 - [A takeover reserve that follows the load](takeover-reserve.md)
+- [One rule for backlog shares](backlog-shares.md)
 - [A short lease for busy nodes, and a takeover without the replay's wait](short-lease.md)
 - [Moving a busy shard without stopping its queries](shard-handover.md)
 

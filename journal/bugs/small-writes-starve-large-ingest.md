@@ -1,15 +1,15 @@
 # A tenant's small writes starve its large ingests at its limits
 
-**Open.** Found by the authors.
+**Fixed for the backlog, open for the heap share.** Found by the authors.
 
 **Symptom.** One tenant offered more than the store's link of 200 Mbit/s carried, to three nodes with heaps of 1 GiB. In 80 s, 58 ingests of 4 MB were stored, one of 20 MB and none of 50 MB.
 
 **Cause.** Not the log leader, as was first assumed. Of the 29 errors of large ingests, 17 were refusals at the backlog bound, 9 at the tenant's share of the receiving node's heap, and one at the leader.
-Neither limit has a queue: a refused write keeps no claim, so smaller ones take whatever becomes free. With heaps of 4 GiB and a bound of 2,600 MiB, only the leader was full, and all sizes were stored.
+Neither limit had a queue: a refused write kept no claim, so smaller ones took whatever became free. With heaps of 4 GiB and a bound of 2,600 MiB, only the leader was full, and all sizes were stored.
 
-**Workaround.** Send batches of similar sizes, or lower the tenant's load.
+**Fix.** A write that is refused again after one of its tenant's merges counts toward that tenant's share, so its smaller writes wait behind it (`WaitingWrite`). The claim ends with the write's admission,
+5 s after its last refusal, or 5 s after the last merge. A write that the tenant's own merges cannot make room for claims nothing.
 
-**Design, not built.** While merges are being installed, subtract the oldest refused write from its tenant's headroom, and do the same in the heap's pool. That refuses small writes below the tenant's share, which
-[the manual](../../docs/backpressure.md) rules out.
+**Cost.** Small writes of that tenant are refused for the time of a merge and a retry, or for up to 5 s if the large one is abandoned.
 
-**Test.** `BacklogTest.admitsLargeWriteBesideSmallOnesThatRefillTheShare` is an expected failure.
+**Test.** `BacklogTest.admitsLargeWriteBesideSmallOnesThatRefillTheShare` and `endsClaimOfRefusedWriteWithItsRetriesOrWithMerges`.

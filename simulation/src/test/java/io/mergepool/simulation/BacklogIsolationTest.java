@@ -68,6 +68,27 @@ class BacklogIsolationTest {
         script.verifyRows();
     }
 
+    /** The tenant's rows are below every threshold, and their age would start a flush only after 3 s. */
+    @Test
+    void submitsMergeForWriteThatExceedsSmallShare() {
+        ScriptedCluster script = new ScriptedCluster(new BacklogBound(10_000, 1L << 30, 10_000));
+        script.createShard(OTHER_SHARD, "neighbor");
+        writeOtherShard(script, 9000);
+        script.simulator.advanceTime(Duration.ofSeconds(5));
+        long[] refusedKeys = LongStream.range(0, 800).toArray();
+        script.upsertRows(1, LongStream.range(0, 300).toArray());
+
+        assertRefused(() -> script.upsertRows(2, refusedKeys), "at its bound");
+
+        script.simulator.advanceTime(Duration.ofSeconds(2));
+        JobStatus job = script.owner.getStatus().getJobsList().stream()
+                .filter(status -> status.getJob().getTenantName().equals("tenant"))
+                .findFirst()
+                .orElseThrow();
+        script.beginAttempt(job.getJob().getJobId()).installResult();
+        script.upsertRows(2, refusedKeys);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {8, 10_000})
     void keepsFewDeltaFilesThroughPoolOutage(int maxFileCount) {

@@ -6,10 +6,12 @@ import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.bulk.BulkCommit;
 import io.mergepool.shard.write.BacklogSize.Unit;
-import io.mergepool.shard.write.SuccessorBacklogs.Exposure;
 import io.mergepool.shard.write.SuccessorBacklogs.ShardUsage;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -20,19 +22,17 @@ import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /**
- * The node's un-compacted backlog by tenant, and admission below its limit; see docs/backpressure.md. A tenant's share
- * is a multiple of the part of the limit that is still free, so it always leaves some to tenants that hold less.
+ * The node's un-compacted backlog by tenant, and the admission of writes; see docs/backpressure.md. A write must fit in its tenant's
+ * share of each {@link ShareLimit} that its shards count toward.
  */
 public final class Backlog {
-    private static final int SHARE_TO_FREE_RATIO = 16;
-
     /** Takeovers load delta files up to this multiple of the byte bound, and file metadata up to that of its limit. */
     private static final double LOAD_LIMIT_FACTOR = 1.2;
 
     /** Below this fraction of the limit, a write may exceed its tenant's share: waiting would free no more. */
     private static final double OVERSIZED_WRITE_FRACTION = 0.5;
 
-    /** A tenant that holds at most this fraction of the limit does not wait for a merge before it uses the reserve. */
+    /** No write waits for the merge of this fraction of the limit, or of a shard's equal part of it. */
     private static final double NEGLIGIBLE_BACKLOG_FRACTION = 1.0 / 16;
 
     /** How long an installed merge shows that the pool works, and a refusal that its write is still being retried. */
@@ -49,8 +49,6 @@ public final class Backlog {
 
     private static final long MIN_RETRY_AFTER_MILLIS = 200;
     private static final long MAX_RETRY_AFTER_MILLIS = 400;
-    private static final List<Unit> UNITS = List.of(Unit.values());
-    private static final List<Unit> NEGOTIATED_UNITS = List.of(Unit.ROWS, Unit.BYTES);
 
     private final RandomGenerator random;
     private final MeterRegistry registry;
@@ -60,24 +58,20 @@ public final class Backlog {
     private boolean hasReserve;
 
     /** The part of the bound that writes may fill. */
-    private BacklogSize limit;
+    private final ShareLimit admissionLimit;
+
+    /** Keeps the writes that follow a takeover, when the admission limit is exceeded, within the bound. */
+    private final ShareLimit boundLimit;
 
     /** The limit while no smaller reserve is negotiated. Flushes and merges follow it, so a higher limit is all left for delays. */
     private BacklogSize baseLimit;
 
-    /** The limit of the shards that one member would inherit. */
-    private BacklogSize exposureLimit;
-
     private final SuccessorBacklogs successors = new SuccessorBacklogs();
-
-    /** The share of a tenant that is alone on the node. */
-    private BacklogSize maxShare;
-
     private final Map<String, TenantUsage> tenants = new LinkedHashMap<>();
     private BacklogSize total = BacklogSize.ZERO;
 
-    /** What reduces the shares: each tenant's loaded backlog, without what a takeover has added beyond maxShare. */
-    private BacklogSize sharedTotal = BacklogSize.ZERO;
+    /** The time at which a write was last refused that the merges of its own tenant would not admit. */
+    private OptionalLong sharedRefusalNanos = OptionalLong.empty();
 
     private long loadedBytes;
     private long loadedKeyBytes;
@@ -96,23 +90,22 @@ public final class Backlog {
         long maxMetadataBytes = (long) (METADATA_CAPACITY_FRACTION * heapCapacityBytes);
         this.bound = new BacklogSize(bound.maxRowCount(), bound.maxBytes(), bound.maxFileCount(), maxMetadataBytes);
         this.maxChunkBytes = Math.max(bound.maxBytes(), (long) (MAX_CHUNK_CAPACITY_FRACTION * heapCapacityBytes));
-        this.limit = this.bound;
         this.baseLimit = this.bound;
-        this.exposureLimit = this.bound;
-        this.maxShare = computeMaxShare(limit);
+        this.admissionLimit = new ShareLimit(
+                List.of(Unit.values()), this.bound, (long) (MIN_METADATA_SHARE_FRACTION * maxMetadataBytes));
+        this.boundLimit = new ShareLimit(BacklogSize.WRITTEN_UNITS, this.bound, 0);
     }
 
     /** The limits of files and their metadata are those of {@link TakeoverReserve#HALF} with any reserve. */
     public void setTakeoverReserve(TakeoverReserve reserve) {
         hasReserve = !reserve.equals(TakeoverReserve.NONE);
         baseLimit = hasReserve ? computeLimit(TakeoverReserve.HALF.admissionPercent()) : bound;
-        limit = hasReserve ? computeLimit(reserve.admissionPercent()) : bound;
-        exposureLimit = hasReserve ? computeLimit(reserve.exposurePercent()) : bound;
-        successors.setSuccessorNames(reserve.successorNames());
-        maxShare = computeMaxShare(limit);
-        sharedTotal = tenants.values().stream()
-                .map(tenant -> tenant.loadedSize.limitSize(maxShare))
-                .reduce(BacklogSize.ZERO, BacklogSize::addSize);
+        admissionLimit.setLimit(hasReserve ? computeLimit(reserve.admissionPercent()) : bound);
+        if (reserve.exposurePercent() < reserve.admissionPercent()) {
+            successors.setExposures(reserve.successorNames(), computeLimit(reserve.exposurePercent()));
+        } else {
+            successors.removeExposures();
+        }
     }
 
     /** File metadata gets half of what a takeover may load. */
@@ -137,25 +130,19 @@ public final class Backlog {
         return successors.addShard(shard, tenant);
     }
 
-    private boolean limitsExposure() {
-        return !exposureLimit.equals(limit);
+    /** Returns the limits that the rows of {@code shard} count toward. */
+    List<ShareLimit> listLimits(ShardUsage shard) {
+        return listLimits(shard.getExposures());
     }
 
-    /** Returns nothing if the admission limit is reached first in any case. */
-    private List<Exposure> listExposures(ShardUsage shard) {
-        return limitsExposure() ? shard.listExposures() : List.of();
-    }
-
-    private static BacklogSize computeMaxShare(BacklogSize size) {
-        return new BacklogSize(
-                computeMaxShare(size.rowCount()),
-                computeMaxShare(size.bytes()),
-                computeMaxShare(size.fileCount()),
-                computeMaxShare(size.metadataBytes()));
-    }
-
-    private static long computeMaxShare(long amount) {
-        return amount - amount / (SHARE_TO_FREE_RATIO + 1);
+    private List<ShareLimit> listLimits(Collection<ShareLimit> exposures) {
+        List<ShareLimit> limits = new ArrayList<>(2 + exposures.size());
+        limits.add(admissionLimit);
+        if (hasReserve) {
+            limits.add(boundLimit);
+        }
+        limits.addAll(exposures);
+        return limits;
     }
 
     TenantUsage getTenant(String tenantName) {
@@ -176,15 +163,21 @@ public final class Backlog {
 
     /** Counts {@code change} toward the share of {@code tenant}, but not toward the rows that the node holds. */
     void addShareUsage(TenantUsage tenant, BacklogSize change) {
-        BacklogSize previous = tenant.loadedSize;
-        BacklogSize next = previous.addSize(change);
-        tenant.loadedSize = next;
-        sharedTotal = sharedTotal.addSize(next.limitSize(maxShare)).subtractSize(previous.limitSize(maxShare));
+        tenant.loadedSize = tenant.loadedSize.addSize(change);
+        admissionLimit.addSize(tenant, change);
+        boundLimit.addSize(tenant, change);
     }
 
-    /** Counts the backlog of a claimed shard, which the shard itself adds to the size. */
+    /** Counts the backlog of a claimed shard, which the shard itself adds to the size in the same task. */
     public void recordInheritedRows(long rowCount) {
         inheritedRowCount += rowCount;
+    }
+
+    /** Call it in the task that adds backlog which admission has not judged. That then stops no tenant which holds less. */
+    void recordUnjudgedBacklog() {
+        admissionLimit.recordInheritedBacklog();
+        boundLimit.recordInheritedBacklog();
+        successors.getExposures().forEach(ShareLimit::recordInheritedBacklog);
     }
 
     /** Returns the backlog as a fraction of its nearest limit. */
@@ -193,27 +186,27 @@ public final class Backlog {
     }
 
     public double getFileFraction() {
-        return (double) total.fileCount() / limit.fileCount();
+        return (double) total.fileCount() / admissionLimit.getLimit().fileCount();
     }
 
     /** Returns whether a tenant that is alone on the node would be refused with {@code fileCount} more files. */
     boolean reachesFileShare(int fileCount) {
-        return total.fileCount() + fileCount >= maxShare.fileCount();
+        return total.fileCount() + fileCount >= admissionLimit.getMaxShare().fileCount();
     }
 
     /** Returns the fraction of the row or byte limit, whichever is lower, that is left to divide between tenants. */
     double getFreeFraction() {
-        double fraction = computeFreeFraction(sharedTotal, limit);
-        return limitsExposure()
-                ? Math.min(fraction, computeFreeFraction(successors.computeLargestSize(), exposureLimit))
-                : fraction;
+        double fraction = computeFreeFraction(admissionLimit);
+        for (ShareLimit exposure : successors.getExposures()) {
+            fraction = Math.min(fraction, computeFreeFraction(exposure));
+        }
+        return fraction;
     }
 
-    /** Scales {@code sizeLimit} to the admission limit. */
-    private double computeFreeFraction(BacklogSize size, BacklogSize sizeLimit) {
-        double usedFraction =
-                Math.max((double) size.rowCount() / sizeLimit.rowCount(), (double) size.bytes() / sizeLimit.bytes());
-        return (1 - usedFraction) * limit.rowCount() / baseLimit.rowCount();
+    /** Scales {@code limit} to the admission limit. */
+    private double computeFreeFraction(ShareLimit limit) {
+        double usedFraction = BacklogSize.createSize(limit::getUsedAmount).computeFraction(limit.getLimit());
+        return (1 - usedFraction) * admissionLimit.getLimit().rowCount() / baseLimit.rowCount();
     }
 
     /** Returns the fraction of the row or byte limit, whichever is higher, that the given amounts make up. */
@@ -223,42 +216,44 @@ public final class Backlog {
 
     /** Returns the fraction of the nearest limit that its tenant may still add to {@code shard}, or 0 if it is refused. */
     double getHeadroomFraction(ShardUsage shard) {
-        BacklogSize size = shard.getTenant().getSize();
         double fraction = 1;
-        for (Unit unit : UNITS) {
-            fraction = Math.min(fraction, computeHeadroom(size, unit) / baseLimit.getAmount(unit));
-        }
-        for (Exposure exposure : listExposures(shard)) {
-            for (Unit unit : NEGOTIATED_UNITS) {
-                fraction = Math.min(fraction, computeHeadroom(exposure, unit) / baseLimit.getAmount(unit));
+        for (ShareLimit limit : listLimits(shard)) {
+            for (Unit unit : limit.getUnits()) {
+                fraction = Math.min(
+                        fraction,
+                        computeHeadroom(limit, shard.getTenant(), unit, BacklogSize.ZERO) / baseLimit.getAmount(unit));
             }
         }
         return Math.max(0, fraction);
     }
 
-    private double computeHeadroom(Exposure exposure, Unit unit) {
-        return computeHeadroom(
-                exposure.tenantSize().getAmount(unit),
-                (double) exposureLimit.getAmount(unit) - exposure.totalSize().getAmount(unit));
+    /** Returns what {@code tenant} may add with a write of {@code writeSize}, without taking the space of a larger one that waits. */
+    double computeHeadroom(ShareLimit limit, TenantUsage tenant, Unit unit, BacklogSize writeSize) {
+        double headroom = limit.computeHeadroom(tenant, unit);
+        long claimedAmount = findClaimedSize(tenant, writeSize).getAmount(unit);
+        return claimedAmount == 0
+                ? headroom
+                : Math.min(headroom, Math.max(headroom - claimedAmount, computeLowBacklogMargin(unit) - 1));
     }
 
-    private double computeHeadroom(BacklogSize tenantSize, Unit unit) {
-        double headroom = computeHeadroom(
-                tenantSize.getAmount(unit), (double) limit.getAmount(unit) - sharedTotal.getAmount(unit));
-        return unit == Unit.METADATA
-                ? Math.max(headroom, MIN_METADATA_SHARE_FRACTION * bound.metadataBytes() - tenantSize.metadataBytes())
-                : headroom;
-    }
-
-    /** Returns the amount after whose addition a tenant holds exactly its share. */
-    private static double computeHeadroom(long tenantAmount, double freeAmount) {
-        return (SHARE_TO_FREE_RATIO * freeAmount - tenantAmount) / (SHARE_TO_FREE_RATIO + 1);
+    /** A claim lasts only while the pool works, because the tenant could otherwise not fill its share. */
+    private BacklogSize findClaimedSize(TenantUsage tenant, BacklogSize writeSize) {
+        WaitingWrite waiting = tenant.waitingWrite;
+        return waiting != null
+                        && waiting.hasClaim()
+                        && isRecent(waiting.getRefusalNanos())
+                        && isRecent(tenant.mergeInstallNanos)
+                        && !waiting.isCoveredBy(writeSize, baseLimit)
+                ? waiting.getSize()
+                : BacklogSize.ZERO;
     }
 
     /** Returns whether the node has memory for {@code bytes} of a claimed shard's delta files. */
     boolean canLoadBytes(TenantUsage tenant, long bytes) {
         return bytes == 0
-                || bytes <= computeHeadroom(tenant.loadedSize.bytes(), LOAD_LIMIT_FACTOR * bound.bytes() - loadedBytes);
+                || bytes
+                        <= ShareLimit.computeHeadroom(
+                                tenant.loadedSize.bytes(), LOAD_LIMIT_FACTOR * bound.bytes() - loadedBytes);
     }
 
     void addLoadedKeyBytes(TenantUsage tenant, long change) {
@@ -270,18 +265,19 @@ public final class Backlog {
     boolean canLoadKeyBytes(TenantUsage tenant, long bytes) {
         return tenant.loadedKeyBytes + bytes <= MIN_METADATA_SHARE_FRACTION * bound.metadataBytes()
                 || bytes
-                        <= computeHeadroom(
+                        <= ShareLimit.computeHeadroom(
                                 tenant.loadedKeyBytes, LOAD_LIMIT_FACTOR * bound.metadataBytes() - loadedKeyBytes);
     }
 
     /**
-     * Like {@link #findRefusal(ShardUsage, BacklogSize)}, which admits a write of any size to a low backlog. The 64 MiB of a record
-     * bound the size of its rows, but not that of its chunks, so the heap limits those. The error is final if they can never fit.
+     * Returns the RETRY_LATER error for a write of {@code writeSize} to {@code shards}, which have one tenant, or nothing if it is
+     * admitted. It must then be added in the same task. A low backlog admits a write of any size. The 64 MiB of a record bound the
+     * size of its rows, but not that of its chunks, so the heap limits those. The error is final if they can never fit.
      *
      * @param firstChunkBytes the part of {@code writeSize} that is for the first chunks of empty shards
      */
-    Optional<MergepoolException> findRefusal(ShardUsage shard, BacklogSize writeSize, long firstChunkBytes) {
-        TenantUsage tenant = shard.getTenant();
+    Optional<MergepoolException> findRefusal(List<ShardUsage> shards, BacklogSize writeSize, long firstChunkBytes) {
+        TenantUsage tenant = shards.getFirst().getTenant();
         if (firstChunkBytes > maxChunkBytes) {
             return Optional.of(new MergepoolException(
                     ErrorCode.QUERY_LIMIT_EXCEEDED,
@@ -289,28 +285,70 @@ public final class Backlog {
                                     + " Write fewer rows at a time, or use a table with a lower shard_count or fewer columns")
                             .formatted(firstChunkBytes, maxChunkBytes)));
         }
-        boolean exceedsHeap = firstChunkBytes > Math.max(0, computeHeadroom(tenant.getSize(), Unit.BYTES))
-                && firstChunkBytes > maxChunkBytes - sharedTotal.bytes();
-        return findRefusal(shard, writeSize)
-                .or(() -> exceedsHeap
-                        ? Optional.of(createRefusal(
-                                tenant, Unit.BYTES, ", and the write needs %d more".formatted(writeSize.bytes())))
-                        : Optional.empty());
+        List<ShareLimit> exposures = shards.stream()
+                .flatMap(shard -> shard.getExposures().stream())
+                .distinct()
+                .toList();
+        List<ShareLimit> limits = listLimits(exposures);
+        Optional<MergepoolException> refusal = findRefusedUnit(tenant, limits, writeSize)
+                .map(unit -> createRefusal(
+                        tenant, unit, describeExposure(exposures, unit) + describeClaim(tenant, writeSize)));
+        if (refusal.isEmpty()
+                && firstChunkBytes > Math.max(0, admissionLimit.computeHeadroom(tenant, Unit.BYTES))
+                && firstChunkBytes > maxChunkBytes - admissionLimit.getUsedAmount(Unit.BYTES)) {
+            refusal = Optional.of(
+                    createRefusal(tenant, Unit.BYTES, ", and the write needs %d more".formatted(writeSize.bytes())));
+        }
+        if (refusal.isPresent()) {
+            recordRefusal(tenant, limits, writeSize, firstChunkBytes);
+        } else {
+            recordAdmission(tenant, limits, writeSize);
+        }
+        return refusal;
     }
 
-    /** Returns the RETRY_LATER error for a write of {@code writeSize}, or nothing if the write is admitted. */
-    Optional<MergepoolException> findRefusal(ShardUsage shard, BacklogSize writeSize) {
-        TenantUsage tenant = shard.getTenant();
-        List<Exposure> exposures = listExposures(shard);
-        Optional<Unit> exceededUnit = findExceededUnit(tenant.getSize(), exposures, writeSize);
-        if (exceededUnit.isEmpty()) {
-            exceededUnit = findReservedUnit(tenant, exposures, writeSize);
-            if (exceededUnit.isPresent()) {
-                tenant.reserveRefusalNanos = OptionalLong.of(getNanoTime.getAsLong());
+    private void recordAdmission(TenantUsage tenant, List<ShareLimit> limits, BacklogSize writeSize) {
+        tenant.refusedSize = BacklogSize.ZERO;
+        if (tenant.waitingWrite != null && tenant.waitingWrite.isCoveredBy(writeSize, baseLimit)) {
+            tenant.waitingWrite = null;
+        }
+        for (ShareLimit limit : limits) {
+            if (BacklogSize.WRITTEN_UNITS.stream()
+                    .anyMatch(unit -> writeSize.getAmount(unit) > limit.computeHeadroom(tenant, unit))) {
+                limit.recordOversizedWrite();
             }
         }
-        tenant.refusedSize = exceededUnit.isPresent() ? writeSize : BacklogSize.ZERO;
-        return exceededUnit.map(unit -> createRefusal(tenant, unit, describeExposure(exposures, unit)));
+    }
+
+    private void recordRefusal(
+            TenantUsage tenant, List<ShareLimit> limits, BacklogSize writeSize, long firstChunkBytes) {
+        long nowNanos = getNanoTime.getAsLong();
+        tenant.refusedSize = writeSize;
+        WaitingWrite waiting = tenant.waitingWrite;
+        if (!fitsAfterOwnMerges(tenant, limits, writeSize, firstChunkBytes)) {
+            sharedRefusalNanos = OptionalLong.of(nowNanos);
+        } else if (waiting == null || !isRecent(waiting.getRefusalNanos())) {
+            tenant.waitingWrite = new WaitingWrite(writeSize, nowNanos);
+        } else if (waiting.isCoveredBy(writeSize, baseLimit)) {
+            waiting.recordRefusal(writeSize, nowNanos);
+        }
+    }
+
+    /** Returns whether the rows and bytes of the write would be admitted if {@code tenant} had no backlog. */
+    private boolean fitsAfterOwnMerges(
+            TenantUsage tenant, List<ShareLimit> limits, BacklogSize writeSize, long firstChunkBytes) {
+        for (Unit unit : BacklogSize.WRITTEN_UNITS) {
+            boolean isBacklogLow =
+                    admissionLimit.computeOtherTenantsAmount(tenant, unit) < computeOversizedAmount(unit);
+            for (ShareLimit limit : limits) {
+                double freeAmount =
+                        (double) limit.getLimit().getAmount(unit) - limit.computeOtherTenantsAmount(tenant, unit);
+                if (isRefused(limit, unit, writeSize, ShareLimit.computeHeadroom(0, freeAmount), isBacklogLow)) {
+                    return false;
+                }
+            }
+        }
+        return firstChunkBytes <= maxChunkBytes - admissionLimit.computeOtherTenantsAmount(tenant, Unit.BYTES);
     }
 
     /**
@@ -318,7 +356,7 @@ public final class Backlog {
      * end the refusal. Their metadata never exceeds the share, because no merge need free it again.
      */
     void checkNewFiles(TenantUsage tenant, BacklogSize size, LongSupplier getReclaimableBytes) {
-        double missingBytes = size.metadataBytes() - computeHeadroom(tenant.getSize(), Unit.METADATA);
+        double missingBytes = size.metadataBytes() - admissionLimit.computeHeadroom(tenant, Unit.METADATA);
         if (size.metadataBytes() > 0 && missingBytes > 0) {
             MergepoolException refusal = createRefusal(
                     tenant, Unit.METADATA, ", and the write needs %d more".formatted(size.metadataBytes()));
@@ -326,13 +364,18 @@ public final class Backlog {
         }
         if (size.fileCount() > 0
                 && isRefused(
-                        size.fileCount(), computeHeadroom(tenant.getSize(), Unit.FILES), isBacklogLow(Unit.FILES))) {
+                        admissionLimit,
+                        Unit.FILES,
+                        size,
+                        admissionLimit.computeHeadroom(tenant, Unit.FILES),
+                        computeLowBacklogMargin(Unit.FILES) > 0)) {
             throw BulkCommit.createNotReadyError(createRefusal(tenant, Unit.FILES, ""));
         }
     }
 
     private MergepoolException createRefusal(TenantUsage tenant, Unit unit, String detail) {
         long tenantAmount = tenant.getSize().getAmount(unit);
+        BacklogSize limit = admissionLimit.getLimit();
         if (unit == Unit.METADATA) {
             return createRefusal(
                     tenant,
@@ -349,39 +392,54 @@ public final class Backlog {
                         .formatted(tenantAmount, name, total.getAmount(unit), limit.getAmount(unit), detail));
     }
 
-    private boolean isBacklogLow(Unit unit) {
-        return sharedTotal.getAmount(unit) < OVERSIZED_WRITE_FRACTION * baseLimit.getAmount(unit);
+    private double computeOversizedAmount(Unit unit) {
+        return OVERSIZED_WRITE_FRACTION * baseLimit.getAmount(unit);
     }
 
-    private String describeExposure(List<Exposure> exposures, Unit unit) {
+    /** Positive while the backlog is low. */
+    private double computeLowBacklogMargin(Unit unit) {
+        return computeOversizedAmount(unit) - admissionLimit.getUsedAmount(unit);
+    }
+
+    private static String describeExposure(List<ShareLimit> exposures, Unit unit) {
         return exposures.stream()
-                .filter(_ -> NEGOTIATED_UNITS.contains(unit))
-                .map(exposure -> exposure.totalSize().getAmount(unit))
-                .max(Long::compare)
-                .map(amount -> ", and %d of the %d that one member may inherit"
-                        .formatted(amount, exposureLimit.getAmount(unit)))
+                .filter(exposure -> exposure.getUnits().contains(unit))
+                .max(Comparator.comparingLong(exposure -> exposure.getTotal().getAmount(unit)))
+                .map(exposure -> ", and %d of the %d that one member may inherit"
+                        .formatted(
+                                exposure.getTotal().getAmount(unit),
+                                exposure.getLimit().getAmount(unit)))
                 .orElse("");
     }
 
-    private Optional<Unit> findExceededUnit(BacklogSize size, List<Exposure> exposures, BacklogSize writeSize) {
-        for (Unit unit : UNITS) {
-            double oversizedAmount = OVERSIZED_WRITE_FRACTION * baseLimit.getAmount(unit);
-            boolean isBacklogLow = isBacklogLow(unit);
-            long amount = writeSize.getAmount(unit);
-            if (isRefused(amount, computeHeadroom(size, unit), isBacklogLow)
-                    || (NEGOTIATED_UNITS.contains(unit)
-                            && exposures.stream()
-                                    .anyMatch(exposure -> isRefused(
-                                            amount,
-                                            computeHeadroom(exposure, unit),
-                                            isBacklogLow && amount > oversizedAmount)))) {
-                return Optional.of(unit);
-            }
-        }
-        return Optional.empty();
+    private String describeClaim(TenantUsage tenant, BacklogSize writeSize) {
+        long rowCount = findClaimedSize(tenant, writeSize).rowCount();
+        return rowCount == 0 ? "" : ", and an earlier write of %d rows waits for space".formatted(rowCount);
     }
 
-    private static boolean isRefused(long amount, double headroom, boolean mayExceedHeadroom) {
+    private Optional<Unit> findRefusedUnit(TenantUsage tenant, List<ShareLimit> limits, BacklogSize writeSize) {
+        boolean mayBeOversized = findClaimedSize(tenant, writeSize).equals(BacklogSize.ZERO);
+        for (ShareLimit limit : limits) {
+            for (Unit unit : limit.getUnits()) {
+                if (isRefused(
+                        limit,
+                        unit,
+                        writeSize,
+                        computeHeadroom(limit, tenant, unit, writeSize),
+                        mayBeOversized && computeLowBacklogMargin(unit) > 0)) {
+                    return Optional.of(unit);
+                }
+            }
+        }
+        return findReservedUnit(tenant, limits, writeSize);
+    }
+
+    /** A low backlog may fill an exposure, which then admits only a write that no merge could make room for. */
+    private boolean isRefused(
+            ShareLimit limit, Unit unit, BacklogSize writeSize, double headroom, boolean isBacklogLow) {
+        long amount = writeSize.getAmount(unit);
+        boolean mayExceedHeadroom =
+                isBacklogLow && (limit.equals(admissionLimit) || amount > computeOversizedAmount(unit));
         return headroom <= 0 || (amount > headroom && !mayExceedHeadroom);
     }
 
@@ -390,7 +448,7 @@ public final class Backlog {
      * merge of the tenant's backlog. It waits for one merge only, because under steady ingest the backlog is never empty, and
      * not for other tenants' merges, which may be paused.
      */
-    private Optional<Unit> findReservedUnit(TenantUsage tenant, List<Exposure> exposures, BacklogSize writeSize) {
+    private Optional<Unit> findReservedUnit(TenantUsage tenant, List<ShareLimit> limits, BacklogSize writeSize) {
         BacklogSize size = tenant.loadedSize;
         if (!hasReserve
                 || size.rowCount() == 0
@@ -398,31 +456,46 @@ public final class Backlog {
                 || isRecent(tenant.mergeInstallNanos)) {
             return Optional.empty();
         }
-        return NEGOTIATED_UNITS.stream()
-                .filter(unit -> sharedTotal.getAmount(unit) + writeSize.getAmount(unit) > limit.getAmount(unit)
-                        || exposures.stream()
-                                .anyMatch(exposure -> exposure.totalSize().getAmount(unit) + writeSize.getAmount(unit)
-                                        > exposureLimit.getAmount(unit)))
+        return BacklogSize.WRITTEN_UNITS.stream()
+                .filter(unit -> limits.stream()
+                        .anyMatch(limit -> writeSize.getAmount(unit)
+                                > Math.max(
+                                        limit.computeHeadroom(tenant, unit),
+                                        limit.getLimit().getAmount(unit) - limit.getUsedAmount(unit))))
                 .findFirst();
     }
 
     void recordMergeInstall(TenantUsage tenant) {
         tenant.mergeInstallNanos = OptionalLong.of(getNanoTime.getAsLong());
-        tenant.reserveRefusalNanos = OptionalLong.empty();
+        tenant.refusalNanos = OptionalLong.empty();
+        if (tenant.waitingWrite != null) {
+            tenant.waitingWrite.recordMergeInstall();
+        }
     }
 
-    /** Returns whether a write of {@code tenant} was recently refused that the tenant's next merge would admit. */
+    /** Returns whether a write of {@code tenant} was recently refused, and none of its merges was installed since. */
     boolean isWriteWaitingForMerge(TenantUsage tenant) {
-        return isRecent(tenant.reserveRefusalNanos);
+        return isRecent(tenant.refusalNanos);
+    }
+
+    /** Returns whether a refused write needs the merge of other tenants' shards, and one of {@code shardSize} is worth that. */
+    boolean isAnyWriteWaitingForMerge(BacklogSize shardSize) {
+        return isRecent(sharedRefusalNanos)
+                && shardSize.computeFraction(baseLimit) * successors.getShardCount() >= NEGLIGIBLE_BACKLOG_FRACTION;
     }
 
     private boolean isRecent(OptionalLong eventNanos) {
-        return eventNanos.isPresent()
-                && getNanoTime.getAsLong() - eventNanos.getAsLong() < RECENT_EVENT_DURATION.toNanos();
+        return eventNanos.isPresent() && isRecent(eventNanos.getAsLong());
     }
 
+    private boolean isRecent(long eventNanos) {
+        return getNanoTime.getAsLong() - eventNanos < RECENT_EVENT_DURATION.toNanos();
+    }
+
+    /** Every refusal starts the merges of its tenant; see {@link #isWriteWaitingForMerge}. */
     MergepoolException createRefusal(TenantUsage tenant, String cause, String description) {
         tenant.countRefusal(cause);
+        tenant.refusalNanos = OptionalLong.of(getNanoTime.getAsLong());
         Duration retryAfter = Duration.ofMillis(random.nextLong(MIN_RETRY_AFTER_MILLIS, MAX_RETRY_AFTER_MILLIS));
         return new MergepoolException(
                 ErrorCode.RETRY_LATER,
@@ -432,6 +505,8 @@ public final class Backlog {
     }
 
     public void fillStatus(NodeStatus.Builder status) {
+        BacklogSize limit = admissionLimit.getLimit();
+        List<ShareLimit> limits = listLimits(successors.getExposures());
         status.setBacklogRowCount(total.rowCount())
                 .setBacklogBytes(total.bytes())
                 .setBacklogFileCount(total.fileCount())
@@ -445,13 +520,9 @@ public final class Backlog {
                 .setAdmissionLimitFileCount(limit.fileCount());
         tenants.forEach((tenantName, tenant) -> {
             BacklogSize size = tenant.getSize();
-            boolean isRefusingWrites = findExceededUnit(
-                                    size,
-                                    limitsExposure() ? successors.listExposures(tenant) : List.of(),
-                                    tenant.refusedSize)
-                            .isPresent()
-                    || isWriteWaitingForMerge(tenant)
-                    || tenant.unloadedSize.rowCount() > 0;
+            boolean isRefusingWrites =
+                    findRefusedUnit(tenant, limits, tenant.refusedSize).isPresent()
+                            || tenant.unloadedSize.rowCount() > 0;
             if (size.rowCount() > 0
                     || size.bytes() > 0
                     || size.fileCount() > 0

@@ -1,5 +1,8 @@
 package io.mergepool.shard.write;
 
+import java.util.List;
+import java.util.function.ToLongFunction;
+
 /**
  * An amount of backlog, or a change of one, in the three units of {@link BacklogBound} and in file metadata.
  *
@@ -8,6 +11,9 @@ package io.mergepool.shard.write;
  */
 record BacklogSize(long rowCount, long bytes, long fileCount, long metadataBytes) {
     static final BacklogSize ZERO = new BacklogSize(0, 0, 0);
+
+    /** The units that a write adds to, and that its merge frees. */
+    static final List<Unit> WRITTEN_UNITS = List.of(Unit.ROWS, Unit.BYTES);
 
     BacklogSize(long rowCount, long bytes, long fileCount) {
         this(rowCount, bytes, fileCount, 0);
@@ -18,6 +24,19 @@ record BacklogSize(long rowCount, long bytes, long fileCount, long metadataBytes
         BYTES,
         FILES,
         METADATA
+    }
+
+    static BacklogSize createSize(ToLongFunction<Unit> getAmount) {
+        return new BacklogSize(
+                getAmount.applyAsLong(Unit.ROWS),
+                getAmount.applyAsLong(Unit.BYTES),
+                getAmount.applyAsLong(Unit.FILES),
+                getAmount.applyAsLong(Unit.METADATA));
+    }
+
+    /** Returns the fraction of the rows or bytes of {@code limit}, whichever is higher. */
+    double computeFraction(BacklogSize limit) {
+        return Math.max((double) rowCount / limit.rowCount, (double) bytes / limit.bytes);
     }
 
     long getAmount(Unit unit) {

@@ -1,5 +1,6 @@
 package io.mergepool.shard.write;
 
+import com.google.common.collect.Lists;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
@@ -93,6 +94,9 @@ public final class ShardBacklog implements AutoCloseable {
         memtableMemory.setBytes(isLoaded ? loadBytes : 0);
         setFiles(manifest.getFilesList(), 0);
         backlog.recordInheritedRows(deltaRowCount);
+        if (!isAdmitted && deltaRowCount > 0) {
+            backlog.recordUnjudgedBacklog();
+        }
     }
 
     /** Returns false if 2,048 consecutive rows may exceed the 2 GiB of a chunk's array, whatever the heap's size. */
@@ -190,27 +194,37 @@ public final class ShardBacklog implements AutoCloseable {
         return Math.max(0, fileMetadataBytes - fileKeyBytes);
     }
 
-    /** See {@link Backlog#findRefusal(SuccessorBacklogs.ShardUsage, BacklogSize, long)}. */
-    Optional<MergepoolException> findRefusal(BacklogSize writeSize, long firstChunkBytes) {
-        if (isLoaded && largeRowBytes >= MAX_ADMITTED_LARGE_ROW_BYTES) {
-            return Optional.of(backlog.createRefusal(
-                    tenant,
-                    "backlog_bytes",
-                    "The shard's un-compacted backlog has %d bytes in rows of at least %d bytes; the limit is %d"
-                            .formatted(largeRowBytes, LARGE_ROW_BYTES, MAX_ADMITTED_LARGE_ROW_BYTES)));
+    /** See {@link Backlog#findRefusal}. */
+    static Optional<MergepoolException> findRefusal(
+            List<ShardBacklog> shards, BacklogSize writeSize, long firstChunkBytes) {
+        return shards.stream()
+                .flatMap(shard -> shard.findShardRefusal().stream())
+                .findFirst()
+                .or(() -> shards.getFirst()
+                        .backlog
+                        .findRefusal(Lists.transform(shards, shard -> shard.usage), writeSize, firstChunkBytes));
+    }
+
+    private Optional<MergepoolException> findShardRefusal() {
+        if (!isLoaded) {
+            return Optional.of(backlog.createRefusal(tenant, "shard_unloaded", UNLOADED_MESSAGE));
         }
-        return isLoaded
-                ? backlog.findRefusal(usage, writeSize, firstChunkBytes)
-                : Optional.of(backlog.createRefusal(tenant, "shard_unloaded", UNLOADED_MESSAGE));
+        return largeRowBytes < MAX_ADMITTED_LARGE_ROW_BYTES
+                ? Optional.empty()
+                : Optional.of(backlog.createRefusal(
+                        tenant,
+                        "backlog_bytes",
+                        "The shard's un-compacted backlog has %d bytes in rows of at least %d bytes; the limit is %d"
+                                .formatted(largeRowBytes, LARGE_ROW_BYTES, MAX_ADMITTED_LARGE_ROW_BYTES)));
     }
 
     public void recordMergeInstall() {
         backlog.recordMergeInstall(tenant);
     }
 
-    /** Returns whether a refused write waits for a merge of any of the tenant's shards. */
+    /** Returns whether a refused write waits for a merge of this shard. */
     public boolean isWriteWaitingForMerge() {
-        return backlog.isWriteWaitingForMerge(tenant);
+        return backlog.isWriteWaitingForMerge(tenant) || backlog.isAnyWriteWaitingForMerge(countedSize);
     }
 
     /** Returns whether a refused write waits for a merge, and this shard has rows but no delta file to merge. */
@@ -262,6 +276,9 @@ public final class ShardBacklog implements AutoCloseable {
     /** Counts rows that were logged before this node served the shard. */
     void recordInheritedRows(long rowCount) {
         backlog.recordInheritedRows(rowCount);
+        if (rowCount > 0) {
+            backlog.recordUnjudgedBacklog();
+        }
     }
 
     /** Counts rows that are admitted, or that arrive from the log. */
@@ -338,7 +355,9 @@ public final class ShardBacklog implements AutoCloseable {
                 : new BacklogSize(rowCount, memtableBytes + unflushedBytes, fileCount, metadataBytes);
         BacklogSize change = size.subtractSize(countedSize);
         backlog.addSize(tenant, change, isLoaded);
-        usage.addSize(change);
+        if (isLoaded) {
+            usage.addSize(change);
+        }
         countedSize = size;
     }
 

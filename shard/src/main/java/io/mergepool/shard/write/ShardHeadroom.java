@@ -1,5 +1,6 @@
 package io.mergepool.shard.write;
 
+import com.google.common.collect.Lists;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.LogVolume;
@@ -71,28 +72,33 @@ public final class ShardHeadroom {
         BacklogSize writeSize = grants.stream().map(grant -> grant.size).reduce(BacklogSize.ZERO, BacklogSize::addSize);
         long firstChunkBytes =
                 grants.stream().mapToLong(grant -> grant.firstChunkBytes).sum();
-        for (Grant grant : grants) {
-            Optional<MergepoolException> refusal = grant.getHeadroom().findRefusal(writeSize, firstChunkBytes);
-            if (refusal.isPresent()) {
-                return refusal;
-            }
+        Optional<MergepoolException> refusal = grants.isEmpty()
+                ? Optional.empty()
+                : findRefusal(Lists.transform(grants, Grant::getHeadroom), writeSize, firstChunkBytes);
+        if (refusal.isEmpty()) {
+            grants.forEach(grant -> grant.getHeadroom().shard.getBacklog().addReservedSize(grant.size));
         }
-        grants.forEach(grant -> grant.getHeadroom().shard.getBacklog().addReservedSize(grant.size));
-        return Optional.empty();
+        return refusal;
     }
 
     public BulkPreparer getBulkPreparer() {
         return shard.getBulkPreparer();
     }
 
-    /** Returns, and counts, the error for a write to this shard that adds {@code writeSize} to the node's backlog. */
-    Optional<MergepoolException> findRefusal(BacklogSize writeSize, long firstChunkBytes) {
-        Optional<MergepoolException> refusal = shard.getLog()
+    /** Returns, and counts, the error for a write to the shards of {@code headrooms} that adds {@code writeSize} to the node's backlog. */
+    static Optional<MergepoolException> findRefusal(
+            List<ShardHeadroom> headrooms, BacklogSize writeSize, long firstChunkBytes) {
+        ShardHeadroom first = headrooms.getFirst();
+        Optional<MergepoolException> refusal = first.shard
+                .getLog()
                 .findStoreRefusal()
                 .map(cause ->
                         new MergepoolException(ErrorCode.UNAVAILABLE, "The object store refuses writes: " + cause))
-                .or(() -> shard.getBacklog().findRefusal(writeSize, firstChunkBytes));
-        refusal.ifPresent(_ -> context.metrics.refusedWrites.increment());
+                .or(() -> ShardBacklog.findRefusal(
+                        Lists.transform(headrooms, headroom -> headroom.shard.getBacklog()),
+                        writeSize,
+                        firstChunkBytes));
+        refusal.ifPresent(_ -> first.context.metrics.refusedWrites.increment());
         return refusal;
     }
 }

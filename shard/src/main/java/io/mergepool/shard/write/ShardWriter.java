@@ -7,6 +7,7 @@ import io.mergepool.shard.compaction.TombstoneRetention;
 import io.mergepool.shard.ownership.OwnedShard;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -30,7 +31,7 @@ public final class ShardWriter {
     /** Logs the sequence up to which tombstones have expired. Completes, on any thread, when the batch is published. */
     CompletableFuture<Void> appendEmptyBatch() {
         Optional<MergepoolException> refusal = shard.isServing()
-                ? headroom.findRefusal(shard.getBacklog().estimateWriteSize(0, 0), 0)
+                ? ShardHeadroom.findRefusal(List.of(headroom), BacklogSize.ZERO, 0)
                 : Optional.of(context.createNotOwnerError(shard.getId()));
         if (refusal.isPresent()) {
             return CompletableFuture.failedFuture(refusal.get());

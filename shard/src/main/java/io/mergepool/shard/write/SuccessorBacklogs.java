@@ -1,30 +1,25 @@
 package io.mergepool.shard.write;
 
 import io.mergepool.protocol.ShardId;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** A node's backlog, with its granted rows, by the member that would inherit it and by tenant. */
+/** A node's backlog, with its granted rows, by the member that would inherit it. Each such <em>exposure</em> has a limit. */
 final class SuccessorBacklogs {
-    /** What one successor would inherit: in all, and of one tenant. */
-    record Exposure(BacklogSize totalSize, BacklogSize tenantSize) {}
-
     /** One shard's part, until it is closed. */
     final class ShardUsage implements AutoCloseable {
         private final ShardId id;
         private final TenantUsage tenant;
-        private Totals totals;
+        private List<ShareLimit> exposures;
         private BacklogSize size = BacklogSize.ZERO;
 
         private ShardUsage(ShardId id, TenantUsage tenant) {
             this.id = id;
             this.tenant = tenant;
-            this.totals = findTotals(id);
+            this.exposures = findExposures(id);
         }
 
         TenantUsage getTenant() {
@@ -33,47 +28,31 @@ final class SuccessorBacklogs {
 
         /** Does nothing after the close. */
         void addSize(BacklogSize change) {
-            if (shards.contains(this)) {
-                size = size.addSize(change);
-                totals.addSize(tenant, change);
+            size = size.addSize(change);
+            for (ShareLimit exposure : exposures) {
+                exposure.addSize(tenant, change);
             }
         }
 
         /** Returns the exposure to each member that may inherit this shard. */
-        List<Exposure> listExposures() {
-            return computeExposures(totals.equals(unassigned) ? totalsByName.values() : List.of(totals), tenant);
+        List<ShareLimit> getExposures() {
+            return exposures;
         }
 
         @Override
         public void close() {
             addSize(BacklogSize.ZERO.subtractSize(size));
+            exposures = List.of();
             shards.remove(this);
         }
     }
 
-    private static final class Totals {
-        final Map<TenantUsage, BacklogSize> sizesByTenant = new HashMap<>();
-        BacklogSize size = BacklogSize.ZERO;
-
-        void addSize(TenantUsage tenant, BacklogSize change) {
-            size = size.addSize(change);
-            sizesByTenant.merge(tenant, change, BacklogSize::addSize);
-        }
-
-        Exposure addExposure(Exposure other, TenantUsage tenant) {
-            return new Exposure(
-                    size.addSize(other.totalSize),
-                    sizesByTenant.getOrDefault(tenant, BacklogSize.ZERO).addSize(other.tenantSize));
-        }
-    }
-
-    private static final Exposure NO_EXPOSURE = new Exposure(BacklogSize.ZERO, BacklogSize.ZERO);
-
     private final Set<ShardUsage> shards = new LinkedHashSet<>();
-    private final Map<String, Totals> totalsByName = new LinkedHashMap<>();
+    private final Map<String, ShareLimit> exposuresByName = new LinkedHashMap<>();
     private Map<ShardId, String> successorNames = Map.of();
-    /** The shards without a successor, which count toward every member. */
-    private Totals unassigned = new Totals();
+
+    /** Those of the shards without a successor, which count toward every member. */
+    private List<ShareLimit> allExposures = List.of();
 
     ShardUsage addShard(ShardId id, TenantUsage tenant) {
         ShardUsage shard = new ShardUsage(id, tenant);
@@ -81,40 +60,37 @@ final class SuccessorBacklogs {
         return shard;
     }
 
-    void setSuccessorNames(Map<ShardId, String> newSuccessorNames) {
+    int getShardCount() {
+        return shards.size();
+    }
+
+    /** For a node whose admission limit is reached first in any case. */
+    void removeExposures() {
+        exposuresByName.clear();
+        successorNames = Map.of();
+        allExposures = List.of();
+        shards.forEach(shard -> shard.exposures = List.of());
+    }
+
+    void setExposures(Map<ShardId, String> newSuccessorNames, BacklogSize limit) {
+        removeExposures();
         successorNames = newSuccessorNames;
-        totalsByName.clear();
-        unassigned = new Totals();
+        for (String name : successorNames.isEmpty() ? List.of("") : successorNames.values()) {
+            exposuresByName.computeIfAbsent(name, _ -> new ShareLimit(BacklogSize.WRITTEN_UNITS, limit, 0));
+        }
+        allExposures = List.copyOf(exposuresByName.values());
         for (ShardUsage shard : shards) {
-            shard.totals = findTotals(shard.id);
-            shard.totals.addSize(shard.tenant, shard.size);
+            shard.exposures = findExposures(shard.id);
+            shard.exposures.forEach(exposure -> exposure.addSize(shard.tenant, shard.size));
         }
     }
 
-    private Totals findTotals(ShardId shard) {
-        String name = successorNames.get(shard);
-        return name == null ? unassigned : totalsByName.computeIfAbsent(name, _ -> new Totals());
+    private List<ShareLimit> findExposures(ShardId shard) {
+        ShareLimit exposure = exposuresByName.get(successorNames.get(shard));
+        return exposure == null ? allExposures : List.of(exposure);
     }
 
-    /** Returns the exposure to each successor. */
-    List<Exposure> listExposures(TenantUsage tenant) {
-        return computeExposures(totalsByName.values(), tenant);
-    }
-
-    private List<Exposure> computeExposures(Collection<Totals> successors, TenantUsage tenant) {
-        Exposure shared = unassigned.addExposure(NO_EXPOSURE, tenant);
-        return successors.isEmpty()
-                ? List.of(shared)
-                : successors.stream()
-                        .map(totals -> totals.addExposure(shared, tenant))
-                        .toList();
-    }
-
-    /** Returns the most that one member would inherit, in each unit. */
-    BacklogSize computeLargestSize() {
-        return totalsByName.values().stream()
-                .map(totals -> totals.size)
-                .reduce(BacklogSize.ZERO, BacklogSize::computeMaximum)
-                .addSize(unassigned.size);
+    List<ShareLimit> getExposures() {
+        return allExposures;
     }
 }

@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One tenant's totals over the shards of a node, and their meters. Only the event loop changes them. */
 final class TenantUsage {
@@ -29,8 +30,11 @@ final class TenantUsage {
     /** The time of the last installed merge. */
     OptionalLong mergeInstallNanos = OptionalLong.empty();
 
-    /** The time at which a write was last refused to keep the takeover reserve, unless a merge was installed since. */
-    OptionalLong reserveRefusalNanos = OptionalLong.empty();
+    /** The time at which a write was last refused, unless a merge was installed since. */
+    OptionalLong refusalNanos = OptionalLong.empty();
+
+    @Nullable
+    WaitingWrite waitingWrite;
 
     private final String tenantName;
     private final MeterRegistry registry;

@@ -15,6 +15,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BacklogTest {
     private static final BacklogSize ONE_ROW = new BacklogSize(1, 0, 0);
@@ -27,7 +28,11 @@ class BacklogTest {
     private final TenantUsage small = backlog.getTenant("small");
 
     private Optional<MergepoolException> findRefusal(TenantUsage tenant, BacklogSize writeSize) {
-        return backlog.findRefusal(backlog.addShard(ShardId.getDefaultInstance(), tenant), writeSize);
+        return findRefusal(backlog.addShard(ShardId.getDefaultInstance(), tenant), writeSize);
+    }
+
+    private Optional<MergepoolException> findRefusal(SuccessorBacklogs.ShardUsage shard, BacklogSize writeSize) {
+        return backlog.findRefusal(List.of(shard), writeSize, 0);
     }
 
     private double getHeadroomFraction(String tenantName) {
@@ -58,7 +63,7 @@ class BacklogTest {
 
     private Optional<ErrorCode> findChunkRefusal(TenantUsage tenant, long chunkBytes) {
         return backlog.findRefusal(
-                        backlog.addShard(ShardId.getDefaultInstance(), tenant),
+                        List.of(backlog.addShard(ShardId.getDefaultInstance(), tenant)),
                         new BacklogSize(1, chunkBytes, 0),
                         chunkBytes)
                 .map(MergepoolException::getCode);
@@ -75,7 +80,7 @@ class BacklogTest {
         assertThat(findChunkRefusal(large, 1700)).isEmpty();
     }
 
-    @ExpectedFailure("A refused write keeps no claim to the space that merges free")
+    @Test
     void admitsLargeWriteBesideSmallOnesThatRefillTheShare() {
         boolean isAdmitted = false;
         for (int mergeIndex = 0; mergeIndex < 100 && !isAdmitted; mergeIndex++) {
@@ -86,6 +91,44 @@ class BacklogTest {
         }
 
         assertThat(isAdmitted).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void endsClaimOfRefusedWriteWithItsRetriesOrWithMerges(boolean isRetried) {
+        BacklogSize largeWrite = new BacklogSize(100, 0, 0);
+        countAdmittedWrites(large, ONE_ROW);
+        assertThat(findRefusal(large, largeWrite)).isPresent();
+        backlog.addSize(large, new BacklogSize(-50, 0, 0), true);
+        backlog.recordMergeInstall(large);
+        assertThat(findRefusal(large, largeWrite)).isPresent();
+        assertThat(findRefusal(large, ONE_ROW).orElseThrow()).hasMessageContaining("an earlier write of 100 rows");
+        assertThat(findRefusal(small, ONE_ROW)).isEmpty();
+
+        nanoTime += Duration.ofSeconds(4).toNanos();
+        if (isRetried) {
+            assertThat(findRefusal(large, largeWrite)).isPresent();
+        } else {
+            backlog.recordMergeInstall(large);
+        }
+        nanoTime += Duration.ofSeconds(1).toNanos();
+
+        assertThat(countAdmittedWrites(large, ONE_ROW)).isEqualTo(50);
+    }
+
+    @Test
+    void requestsMergesOfOtherTenantsOnlyIfOwnOnesCannotEndRefusal() {
+        BacklogSize shardSize = new BacklogSize(900, 0, 0);
+        backlog.addSize(large, shardSize, true);
+        backlog.addSize(small, new BacklogSize(300, 0, 0), true);
+
+        assertThat(findRefusal(small, new BacklogSize(700, 0, 0))).isPresent();
+        assertThat(backlog.isWriteWaitingForMerge(small)).isTrue();
+        assertThat(backlog.isAnyWriteWaitingForMerge(shardSize)).isFalse();
+
+        assertThat(findRefusal(small, new BacklogSize(800, 0, 0))).isPresent();
+        assertThat(backlog.isAnyWriteWaitingForMerge(shardSize)).isTrue();
+        assertThat(backlog.isAnyWriteWaitingForMerge(ONE_ROW)).isFalse();
     }
 
     @Test
@@ -136,7 +179,7 @@ class BacklogTest {
 
     private int countAdmittedShardWrites(SuccessorBacklogs.ShardUsage shard, BacklogSize writeSize) {
         int writeCount = 0;
-        for (; backlog.findRefusal(shard, writeSize).isEmpty(); writeCount++) {
+        for (; findRefusal(shard, writeSize).isEmpty(); writeCount++) {
             backlog.addSize(shard.getTenant(), writeSize, true);
             shard.addSize(writeSize);
         }
@@ -151,7 +194,7 @@ class BacklogTest {
 
         assertThat(countAdmittedShardWrites(firstShard, writeSize)).isEqualTo(560);
         assertThat(backlog.getHeadroomFraction(firstShard)).isZero();
-        assertThat(backlog.findRefusal(firstShard, writeSize).orElseThrow())
+        assertThat(findRefusal(firstShard, writeSize).orElseThrow())
                 .hasMessageContaining("560 of the 595 that one member may inherit");
         assertThat(countAdmittedShardWrites(addShardWithSmallerReserve(2, large), writeSize))
                 .isZero();
@@ -166,11 +209,11 @@ class BacklogTest {
         SuccessorBacklogs.ShardUsage unassignedShard = addShardWithSmallerReserve(2, large);
         assertThat(countAdmittedShardWrites(unassignedShard, ONE_ROW)).isEqualTo(560);
         SuccessorBacklogs.ShardUsage assignedShard = addShardWithSmallerReserve(0, large);
-        assertThat(backlog.findRefusal(assignedShard, ONE_ROW)).isPresent();
+        assertThat(findRefusal(assignedShard, ONE_ROW)).isPresent();
 
         unassignedShard.close();
 
-        assertThat(backlog.findRefusal(assignedShard, ONE_ROW)).isEmpty();
+        assertThat(findRefusal(assignedShard, ONE_ROW)).isEmpty();
     }
 
     @Test
@@ -178,9 +221,9 @@ class BacklogTest {
         SuccessorBacklogs.ShardUsage shard = addShardWithSmallerReserve(0, large);
         assertThat(countAdmittedShardWrites(shard, new BacklogSize(300, 0, 0))).isEqualTo(1);
 
-        assertThat(backlog.findRefusal(shard, new BacklogSize(500, 0, 0))).isPresent();
+        assertThat(findRefusal(shard, new BacklogSize(500, 0, 0))).isPresent();
         backlog.recordMergeInstall(large);
-        assertThat(backlog.findRefusal(shard, new BacklogSize(500, 0, 0))).isEmpty();
+        assertThat(findRefusal(shard, new BacklogSize(500, 0, 0))).isEmpty();
     }
 
     @Test
