@@ -14,8 +14,10 @@ import io.mergepool.testsupport.DetectsRemoval;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows that arrive while a commit record is prepared stay in the log, and the next epoch orders them against the bulk rows. */
@@ -133,6 +135,21 @@ class BulkOverlapTest extends BulkScenario {
         }
 
         verifyFlushedRows();
+    }
+
+    /** With the partition as the second key column, the sorted files of the three days overlap. */
+    @ParameterizedTest
+    @EnumSource
+    void repeatsHiddenRowsOfSeveralPartitionsInKeyOrder(TestTable.Layout layout) {
+        useVersionColumn(layout, Duration.ofDays(1));
+        long[] ids = LongStream.range(0, 3 * TestTable.IDS_PER_DAY).toArray();
+        CommitRequest record = new Bulk(script.owner).stageUpserts(6, ids).sortRows();
+        commitFeed(script.createUpserts(1, ids));
+        expectUpserts(6, ids);
+
+        simulator.waitForResult(script.owner.host.commitRecord(0, record, _ -> {}));
+
+        verifyRows();
     }
 
     /** The request for a merge makes a flush due, which would make the comparison of versions invalid. */

@@ -121,9 +121,13 @@ abstract class BulkScenario {
     }
 
     void useVersionColumn(Duration tombstoneRetention) {
+        useVersionColumn(TestTable.Layout.PARTITIONED_BY_FIRST_KEY, tombstoneRetention);
+    }
+
+    void useVersionColumn(TestTable.Layout layout, Duration tombstoneRetention) {
         script = new ScriptedCluster(
                 new BacklogBound(1_000_000, 1L << 30, 10_000),
-                TestTable.createTable(TestTable.Layout.PARTITIONED_BY_FIRST_KEY).addVersioning(tombstoneRetention));
+                TestTable.createTable(layout).addVersioning(tombstoneRetention));
         simulator = script.simulator;
     }
 

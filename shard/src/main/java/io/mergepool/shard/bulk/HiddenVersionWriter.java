@@ -5,7 +5,10 @@ import io.mergepool.format.EncodedFile;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
+import io.mergepool.format.key.KeyCodec;
+import io.mergepool.format.key.Keys;
 import io.mergepool.format.parquet.BaseFiles;
+import io.mergepool.format.vector.BytesVector;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
@@ -18,18 +21,20 @@ import io.mergepool.storage.file.BaseFileMemory;
 import io.mergepool.storage.visibility.HiddenVersionFinder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Copies into new base files the sorted rows of a reservation that a later blind write would hide wrongly: it has a lower
  * version or, if the sorted rows are blind, an equal one. That write was not compared with them, because they might have been aborted.
- * The rows are already in key order, and as base files they add nothing to the node's backlog of rows.
+ * As base files they add nothing to the node's backlog of rows.
  */
 final class HiddenVersionWriter {
     /** The decoded size of a file's rows. */
@@ -136,12 +141,35 @@ final class HiddenVersionWriter {
             return Optional.empty();
         }
         RowBatch rows = RowBatches.concatenate(batches);
+        batches.clear();
+        rows = sortByKey(rows);
         long firstSequence = manifest.getFlushedSequence() + KeyRanges.sumRows(outputs) + 1;
         return Optional.of(BaseFiles.write(
                 name,
                 schema,
                 rows,
                 LongStream.range(firstSequence, firstSequence + rows.rowCount()).toArray()));
+    }
+
+    /** The sorted files of different partitions overlap, unless the partition column starts the key. */
+    private RowBatch sortByKey(RowBatch rows) {
+        BytesVector keys = new KeyCodec(schema).encodeKeys(rows);
+        Comparator<Integer> keyOrder = (left, right) -> Keys.compare(
+                keys.data(),
+                keys.getStart(left),
+                keys.getEnd(left),
+                keys.data(),
+                keys.getStart(right),
+                keys.getEnd(right));
+        if (IntStream.range(1, rows.rowCount()).allMatch(index -> keyOrder.compare(index - 1, index) < 0)) {
+            return rows;
+        }
+        int[] rowIndexes = IntStream.range(0, rows.rowCount())
+                .boxed()
+                .sorted(keyOrder)
+                .mapToInt(Integer::intValue)
+                .toArray();
+        return RowBatches.selectRows(rows, rowIndexes, rowIndexes.length);
     }
 
     private @Nullable RowBatch readNextRows() {

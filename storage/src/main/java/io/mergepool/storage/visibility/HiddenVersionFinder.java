@@ -57,7 +57,7 @@ public final class HiddenVersionFinder implements AutoCloseable {
     /**
      * Call it once. Its time grows with the rows above {@code lastSequence}, not with the run.
      *
-     * @param runMetadata at least one base file, with disjoint key ranges and sequences up to {@code lastSequence}
+     * @param runMetadata at least one base file, with distinct keys and sequences up to {@code lastSequence}
      * @param liveFiles no partition tombstone of theirs reaches beyond {@code lastSequence}
      */
     public void searchFiles(List<FileMetadata> runMetadata, long lastSequence, List<FileMetadata> liveFiles) {
