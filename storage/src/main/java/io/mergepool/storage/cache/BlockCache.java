@@ -387,6 +387,12 @@ public final class BlockCache implements FileCache, AutoCloseable {
     }
 
     @Override
+    public <T> T readFromStore(FileMetadata file, Supplier<T> read) {
+        BlockCacheFile openFile = openFiles.get(file.getName());
+        return openFile == null ? read.get() : openFile.readFromStore(fetcher.store, read);
+    }
+
+    @Override
     public synchronized void removeFile(FileMetadata file) {
         BlockCacheFile openFile = openFiles.get(file.getName());
         if (openFile == null || --openFile.referenceCount > 0) {

@@ -7,12 +7,14 @@ import io.mergepool.format.RangeBatch;
 import io.mergepool.format.encoding.Bytes;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.store.DataFileReads;
+import io.mergepool.store.ObjectStore;
 import java.lang.invoke.VarHandle;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** The read path of the {@link BlockCache}. A hit takes no lock, and writes to memory once per block and tick. */
@@ -25,6 +27,8 @@ final class BlockCacheFile implements CachedFile {
 
     /** Filter blocks are shorter than this, and so often read that they stay in memory. */
     private static final int MIN_DISK_PREFETCH_BYTES = 33;
+
+    private static final ScopedValue<DirectDownloads> DIRECT_DOWNLOADS = ScopedValue.newInstance();
 
     final FileMetadata metadata;
     final DataFileReads reads;
@@ -45,6 +49,9 @@ final class BlockCacheFile implements CachedFile {
 
     /** The writer's tick count before which the warm-up skips this file. For the writer thread. */
     long warmUpTickCount;
+
+    /** Spares the other reads the lookup of DIRECT_DOWNLOADS. */
+    private volatile boolean hasHadDirectRead;
 
     private final BlockMask mask;
     private final BlockWriter writer;
@@ -126,10 +133,25 @@ final class BlockCacheFile implements CachedFile {
         return length > MAX_LOOKUP_BYTES ? BlockFetcher.Purpose.SCAN_PREFETCH : BlockFetcher.Purpose.READ;
     }
 
+    /** See {@link FileCache#readFromStore}. */
+    <T> T readFromStore(ObjectStore store, Supplier<T> read) {
+        hasHadDirectRead = true;
+        return ScopedValue.where(DIRECT_DOWNLOADS, new DirectDownloads(this, store))
+                .call(read::get);
+    }
+
+    private boolean isDirectRead() {
+        return hasHadDirectRead
+                && DIRECT_DOWNLOADS.isBound()
+                && DIRECT_DOWNLOADS.get().file.equals(this);
+    }
+
     @Override
     public void read(long position, byte[] target, int offset, int length) {
         Objects.checkFromIndexSize(position, length, getSize());
-        if ((position & (BLOCK_BYTES - 1)) + length > BLOCK_BYTES
+        if (isDirectRead()) {
+            DIRECT_DOWNLOADS.get().readBytes(position, target, offset, length);
+        } else if ((position & (BLOCK_BYTES - 1)) + length > BLOCK_BYTES
                 || length == 0
                 || !tryReadBlock(position, target, offset, length)) {
             readBlocks(position, target, offset, length);
@@ -154,7 +176,7 @@ final class BlockCacheFile implements CachedFile {
                 startDiskRead(ranges.positions[index], ranges.getLength(index));
             }
         }
-        boolean isRead = blockFile.tryReadRanges(ranges, mask);
+        boolean isRead = !isDirectRead() && blockFile.tryReadRanges(ranges, mask);
         VarHandle.acquireFence();
         isRead &= table.getRemovalCount() == removalCount;
         for (int index = 0; index < ranges.getCount() && !(isRead && areAllMapped); index++) {

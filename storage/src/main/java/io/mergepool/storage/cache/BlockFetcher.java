@@ -74,8 +74,8 @@ final class BlockFetcher {
     final AtomicLong failedReadCount = new AtomicLong();
 
     final UncachedRanges uncachedRanges;
+    final ObjectStore store;
 
-    private final ObjectStore store;
     private final BlockWriter writer;
     private final Queue<byte[]> idleBuffers = new ArrayBlockingQueue<>(MAX_IDLE_BUFFER_COUNT);
 

@@ -65,6 +65,11 @@ public interface FileCache {
     /** Discards the cached copy of a file that failed validation, so that the next read fetches it again. */
     default void invalidateFile(FileMetadata file) {}
 
+    /** Returns the result of {@code read}, whose reads of the open {@code file} on this thread download their bytes. Blocks. */
+    default <T> T readFromStore(FileMetadata file, Supplier<T> read) {
+        return read.get();
+    }
+
     /** Ends the use of a source that {@link #openFile} returned. Does not block. */
     default void removeFile(FileMetadata file) {}
 

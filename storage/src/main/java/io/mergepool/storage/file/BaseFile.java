@@ -35,6 +35,8 @@ public final class BaseFile extends Segment {
     /** In-memory rows use their sequence as their location, which is below this value. */
     private static final long FIRST_FILE_LOCATION = 1L << 62;
 
+    private static final int READ_ATTEMPT_COUNT = 3;
+
     public final FileMetadata metadata;
     public final TableSchema schema;
     public final CachedFile source;
@@ -116,7 +118,7 @@ public final class BaseFile extends Segment {
         return location >= firstLocation && location < firstLocation + reader.getRowCount();
     }
 
-    /** Runs {@code read}, and once more on the stored object if the cached copy is damaged. */
+    /** Runs {@code read}, again on a new copy if the cached one is damaged, and then on the stored object, because the disk may damage every copy. */
     public <T> T readWithRetry(Supplier<T> read) {
         return readWithRetry(metadata, cache, read);
     }
@@ -124,15 +126,17 @@ public final class BaseFile extends Segment {
     private static <T> T readWithRetry(FileMetadata metadata, FileCache cache, Supplier<T> read) {
         for (int attemptNumber = 1; ; attemptNumber++) {
             try {
-                return read.get();
+                return attemptNumber < READ_ATTEMPT_COUNT ? read.get() : cache.readFromStore(metadata, read);
             } catch (MergepoolException e) {
                 if (e.getCode() != ErrorCode.CORRUPT_DATA) {
                     throw e;
                 }
-                if (attemptNumber == 2) {
+                if (attemptNumber == READ_ATTEMPT_COUNT) {
                     throw new MergepoolException(e.getCode(), "File " + metadata.getName() + ": " + e.getMessage(), e);
                 }
-                cache.invalidateFile(metadata);
+                if (attemptNumber == 1) {
+                    cache.invalidateFile(metadata);
+                }
             }
         }
     }

@@ -19,7 +19,6 @@ import io.mergepool.protocol.FileMetadata;
 import io.mergepool.storage.ShardTable;
 import io.mergepool.storage.file.BaseFile;
 import io.mergepool.store.InMemoryObjectStore;
-import io.mergepool.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -187,8 +186,6 @@ final class LostCacheWriteTest {
     }
 
     @Test
-    @ExpectedFailure(
-            "The second attempt of a read also uses the cache disk, and its failure counts as damage of the object")
     void readsIntactObjectWhileDiskLosesEveryWrite() {
         FileMetadata metadata = storeFile("own", FIRST_KEY, true);
         BlockWriter writer = BlockCache.createWriter(directory, 1L << 30);
