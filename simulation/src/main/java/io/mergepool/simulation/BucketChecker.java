@@ -159,6 +159,9 @@ final class BucketChecker implements SimulatedBucket.Listener {
     @Override
     public void handleWrite(String key, byte[] body) {
         recordLoggedDrops(key, body);
+        if (key.contains("/archives/")) {
+            simulator.recordEvent("sections archived", "");
+        }
         if (key.endsWith("/manifest")) {
             Manifest manifest = StoredMessages.decodeMessage(key, body, Manifest.parser());
             if (!cluster.manifestDamage.isOutdatedWrite(manifest)) {
@@ -339,10 +342,7 @@ final class BucketChecker implements SimulatedBucket.Listener {
                 if (bulkCommitChecker != null) {
                     history.rows.clear();
                     history.rows.putAll(readFiles(manifest, FileMetadata.getDefaultInstance()));
-                    // The files of an overlap are no state of the log until its commit record is flushed.
-                    if (!manifest.hasBulkOverlap()) {
-                        bulkCommitChecker.accept(manifest, new TreeMap<>(history.rows));
-                    }
+                    bulkCommitChecker.accept(manifest, new TreeMap<>(history.rows));
                 }
             }
             installCount += cluster.attemptChecker.checkInstalls(
@@ -403,7 +403,7 @@ final class BucketChecker implements SimulatedBucket.Listener {
     /** An idle log stream keeps its record, one checkpoint without rows, and the index and catalog parts that this names. */
     private boolean isStreamState(String key) {
         boolean isRecord = key.matches(".*/leader(\\.copy)?");
-        if (!key.contains("/wal/") || isRecord) {
+        if (!key.contains("/wal/") || key.contains("/archives/") || isRecord) {
             return isRecord;
         }
         String recordKey = key.replaceFirst("/(slots|copies|index|catalog)/.*", "/leader");

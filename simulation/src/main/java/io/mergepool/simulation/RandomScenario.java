@@ -63,15 +63,21 @@ final class RandomScenario {
     /** Positions and catalogs belong to one stream, so such a seed has neither statements nor table edits. */
     private final boolean changesStreams;
 
+    /** True for negative seeds. */
+    private final boolean hasFrequentBulkCommits;
+
     private final LogChecker logChecker;
     private boolean isRecovering;
 
     RandomScenario(long seed) {
         simulator = new Simulator(seed);
         TestTable table = TestTable.createTable(simulator.drawElement(List.of(TestTable.Layout.values())));
-        workload = seed % 3 == 2 ? Workload.TENANTS : seed % 6 == 1 ? Workload.STATEMENTS : Workload.SHARDS;
+        hasFrequentBulkCommits = seed < 0;
+        workload = seed % 3 == 2
+                ? Workload.TENANTS
+                : seed % 6 == 1 || hasFrequentBulkCommits ? Workload.STATEMENTS : Workload.SHARDS;
         changesStreams = workload == Workload.SHARDS && simulator.drawBoolean(0.25);
-        if (workload == Workload.STATEMENTS && simulator.drawBoolean(0.25)) {
+        if (workload == Workload.STATEMENTS && simulator.drawBoolean(hasFrequentBulkCommits ? 0.5 : 0.25)) {
             table = table.addVersioning(UNREACHED_TOMBSTONE_RETENTION);
         }
         if (workload == Workload.SHARDS && simulator.drawBoolean(0.25)) {
@@ -245,7 +251,7 @@ final class RandomScenario {
             }
             simulator.waitForResult(node.editor.createTable(shards.getLast(), shardCount));
         }
-        clients.add(new StatementClient(cluster, logChecker, shards));
+        clients.add(new StatementClient(cluster, logChecker, shards, hasFrequentBulkCommits));
     }
 
     /** Some shards begin outside their tenant's home stream, as after an upgrade from format version 3. */

@@ -74,6 +74,7 @@ final class Simulator {
         if (!holds && violation == null) {
             violation = new InvariantViolation(
                     invariant, "at %d ms: %s".formatted(loop.getNanoTime() / 1_000_000, detail.get()));
+            LOGGER.debug("The violation was found here", violation);
         }
     }
 

@@ -71,7 +71,7 @@ final class StatementClient implements Client {
     private boolean isStopping;
 
     /** @param shards all shards of the tenant, whose tables must be in its catalog */
-    StatementClient(SimulatedCluster cluster, LogChecker log, List<ShardId> shards) {
+    StatementClient(SimulatedCluster cluster, LogChecker log, List<ShardId> shards, boolean hasFrequentBulkCommits) {
         this.cluster = cluster;
         this.simulator = cluster.simulator;
         this.process = new SimulatedProcess(simulator, "client");
@@ -84,9 +84,9 @@ final class StatementClient implements Client {
                 .toList();
         this.statementProbability = simulator.drawElement(List.of(0.05, 0.2, 0.4));
         this.dropProbability = simulator.drawElement(List.of(0.0, 0.02, 0.06));
-        this.bulkProbability = simulator.drawElement(List.of(0.0, 0.0, 0.3));
-        cluster.bucketChecker.setBulkCommitChecker((manifest, rows) -> history.addStoredRows(
-                new Snapshot(manifest.getLog().getNextSlot(), Map.of(manifest.getShard(), rows))));
+        this.bulkProbability =
+                simulator.drawElement(hasFrequentBulkCommits ? List.of(0.3, 0.6, 1.0) : List.of(0.0, 0.0, 0.3));
+        cluster.bucketChecker.setBulkCommitChecker((manifest, rows) -> history.addStoredRows(manifest, rows));
         log.setSlotHandler(history::handleCommittedSlot);
     }
 

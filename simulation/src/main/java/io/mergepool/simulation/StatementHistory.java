@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.CommitRecord;
 import io.mergepool.protocol.LogSlot;
+import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.simulation.InvariantViolation.Invariant;
@@ -31,8 +32,11 @@ final class StatementHistory {
     /** The rows of some shards at one position. */
     record Snapshot(long position, Map<ShardId, Map<Long, Row>> rowsByShard) {}
 
-    /** @param acknowledgedCount the number of requests that were acknowledged before the query began */
-    private record Query(Snapshot snapshot, int acknowledgedCount) {}
+    /**
+     * @param acknowledgedCount the number of requests that were acknowledged before the query began
+     * @param overlapSlot that of a bulk commit record which the rows include, although it is not below their position
+     */
+    private record Query(Snapshot snapshot, int acknowledgedCount, OptionalLong overlapSlot) {}
 
     /** The content of one commit record. Its outcome's {@code row_count} is its index in {@code operations}. */
     private static final class Operation {
@@ -173,14 +177,19 @@ final class StatementHistory {
     }
 
     /** Adds the rows of a manifest, which are checked like those of a query that requires no write. */
-    void addStoredRows(Snapshot snapshot) {
-        queries.add(new Query(snapshot, 0));
+    void addStoredRows(Manifest manifest, Map<Long, Row> rows) {
+        queries.add(new Query(
+                new Snapshot(manifest.getLog().getNextSlot(), Map.of(manifest.getShard(), rows)),
+                0,
+                manifest.hasBulkOverlap()
+                        ? OptionalLong.of(manifest.getBulkOverlap().getCommitSlot())
+                        : OptionalLong.empty()));
     }
 
     /** Returns the handler of the rows of a query that begins now. */
     Consumer<Snapshot> beginQuery() {
         int acknowledgedCount = acknowledgedOperations.size();
-        return snapshot -> queries.add(new Query(snapshot, acknowledgedCount));
+        return snapshot -> queries.add(new Query(snapshot, acknowledgedCount, OptionalLong.empty()));
     }
 
     void confirmOutcome(long requestNumber, CommitOutcome outcome) {
@@ -235,7 +244,8 @@ final class StatementHistory {
         }
         Model model = new Model();
         serialOrder.stream()
-                .filter(operation -> operation.slot < position)
+                .filter(operation ->
+                        operation.slot < position || query.overlapSlot().equals(OptionalLong.of(operation.slot)))
                 .forEach(operation -> operation.change.accept(model));
         checkRows("a query at position " + position, query.snapshot(), (_, _) -> true, model, serialOrder);
     }
