@@ -7,6 +7,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 
 - [A log for the group](group-log.md)
 - [Copies and identity of the log's objects](log-object-copies.md)
+- [Trimming the log beside a shard that no node can open](section-archives.md)
 - [Positions that identify their history](log-continuity.md)
 - [Group commit](group-commit.md)
 - [One log stream for each tenant](home-streams.md)

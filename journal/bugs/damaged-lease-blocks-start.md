@@ -11,6 +11,7 @@ error that names the object. With the damage on a single blob server's disk, it 
 rewrites it or that timeout has passed, and then revokes it with `If-Match`. The replacement lacks the start of a version 1 log, so a shard that
 needs that log fails with an error that names the lease.
 
-**Still open.** If the store answers every read of the object with an error, there is no ETag to replace, and the operator deletes it.
+**Unreadable and missing leases.** If the store answers every read with an error, a HEAD supplies the ETag, and the lease counts as damaged. An unchanged ETag proves
+the absence of renewals whatever the cause of the errors. A lease that has disappeared since an earlier read counts as damaged too. Its holder used to stay a member forever.
 
-**Tests.** `DamagedLeaseTest.startsWithoutAnOperator` and `LeaseTest.takesDamagedLeaseOnlyAfterLongestTimeout`.
+**Tests.** `DamagedLeaseTest.startsWithoutAnOperator` and `LeaseTest.takesDamagedLeaseOnlyAfterLongestTimeout`; `DamagedShardTest.startsAndTakesOverBesideUnreadableLease` and `takesOverFromNodeWhoseLeaseDisappears`.

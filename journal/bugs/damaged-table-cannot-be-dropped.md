@@ -1,11 +1,16 @@
-# A table with a damaged manifest cannot be dropped (open)
+# A table with a damaged manifest could not be dropped
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_operations/damaged_table_cannot_be_dropped`).
 
-**How it showed:** Its `DROP TABLE` fails with `UNAVAILABLE` after 30 s, and so do the tenant's later drops and its deletion.
+**How it showed:** Its `DROP TABLE` failed with `UNAVAILABLE` after 30 s, and so did the tenant's later drops and its deletion.
 
-**Cause:** `ShardClaims.dropShard` needs a decodable manifest and its owner's lease. `Tables.awaitDrops` waits for all of the tenant's dropping tables.
+**Cause:** `ShardClaims.dropShard` needed a decodable manifest and its owner's lease. `Tables.awaitDrops` waited for all of the tenant's dropping tables.
+With an unreadable manifest, version record or log slot, the drop also waited behind a claim or a replay that never ended.
 
-**Attempts:** None yet. Replacing an undecodable manifest changes the protocol, because its owner may be alive.
+**Fix:** A drop replaces a damaged or unreadable manifest like one that was rolled back, and takes a missing lease for revoked. A claim's reads end after 5 s in which
+the store returns only the metadata. A drop cancels a replay, and needs only its own entry stored. `DROP TABLE` waits for its own table.
+A running owner replaces a damaged manifest as it does a missing one, where it used to exit as fenced.
 
-**Test:** `@ExpectedFailure`: `DamagedFileTest.dropsShardWithDamagedManifest`. No test shows the missing lease or the later drops.
+**Cost:** The drop of a shard with an unreadable object takes up to 15 s. The owner of shard 0 now reads the manifests without blocking its placement, which adds 40 ms to a drop.
+
+**Test:** `DamagedShardTest.dropsShardAndDeletesItsObjects` for eleven kinds of damage, `runningOwnerReplacesDamagedManifest`, and `DamagedFileTest.dropsShardWithDamagedManifest`.

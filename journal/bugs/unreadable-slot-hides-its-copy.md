@@ -15,9 +15,11 @@ that is its content, and the next write replaces it. A scheduler's lease whose r
 **Rejected.** Replacing a record after failed reads alone. The same 503 also means that the servers with intact replicas are down, so that
 would accept a rolled-back manifest during an outage.
 
-**Remains.** An unreadable record that differs from its manifest still blocks the shard until an operator [deletes it](../../docs/recovery.md#lost-objects).
-That takes a second fault, a rollback or a crash between the two writes, and nothing tells those apart. The checksum of such an object has
-65,536 values, so that one rollback in that many would pass while the record is unreadable.
+**A crash between the two writes** left an unreadable record that differed from its manifest, and blocked the shard. A manifest now stores the record that its
+swap found, and a claim accepts that checksum too (`DamagedShardTest.claimsShardWhoseUnreadableVersionRecordPrecedesItsManifest`). That costs about 50 bytes of each manifest.
+
+**Remains.** Any other unreadable record proves a rollback, unless an earlier release crashed in that way. It blocks the shard until an operator restores the manifest, drops the table or
+[deletes the record](../../docs/recovery.md#lost-objects). The checksum of such an object has 65,536 values, so one rollback in 32,768 would pass while the record is unreadable.
 
 **Cost.** A HEAD after each failed read from the third on. A standby scheduler reads the lease once more every 2 s.
 

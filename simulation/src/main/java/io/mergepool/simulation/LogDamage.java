@@ -29,6 +29,7 @@ final class LogDamage implements SimulatedBucket.Listener {
     static final String RECORD_COPY_KEY = RECORD_KEY + ".copy";
     static final String SLOT_PREFIX = PREFIX + "slots/";
     static final String COPY_PREFIX = PREFIX + "copies/";
+    static final String ARCHIVE_PREFIX = PREFIX + "archives/";
 
     /** A leader reports damage until it repeats its recovery, and a store response may take seconds. */
     private static final Duration REPORT_DURATION_AFTER_REPAIR = Duration.ofSeconds(6);

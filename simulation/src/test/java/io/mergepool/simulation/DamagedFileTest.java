@@ -10,7 +10,6 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.ReportAttemptRequest;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.compaction.JobConfiguration;
-import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -69,7 +68,6 @@ final class DamagedFileTest {
     }
 
     @Test
-    @ExpectedFailure("A drop needs a decodable manifest")
     void dropsShardWithDamagedManifest() {
         createBaseFile();
         script.simulator.waitForResult(script.owner.host.releaseShard(ScriptedCluster.SHARD));

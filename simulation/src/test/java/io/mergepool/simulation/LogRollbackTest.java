@@ -8,9 +8,12 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.protocol.LogSection;
+import io.mergepool.protocol.LogSlot;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
+import io.mergepool.shard.wal.SlotCodec;
 import io.mergepool.store.StoredMessages;
 import io.mergepool.testsupport.DetectsRemoval;
 import java.time.Duration;
@@ -195,7 +198,11 @@ class LogRollbackTest {
     @ValueSource(ints = {1, LOST_SLOT_COUNT, LOST_SLOT_COUNT + 5})
     void failsShardWhoseManifestWouldSkipWrites(int slotCount) {
         SimulatedNode owner = writeBelowPositionOfPausedOwner(slotCount);
-        List<String> slotKeys = bucket.listKeys(LogDamage.SLOT_PREFIX);
+        String slotKey = bucket.listKeys(LogDamage.SLOT_PREFIX).getLast();
+        List<LogSection> sections = SlotCodec.decodeSlot(
+                        slotKey, bucket.readObject(slotKey).orElseThrow())
+                .getSectionsList();
+        assertThat(sections).anyMatch(section -> section.getShard().equals(SHARD));
         script.cluster.network.blockLink("second", "third");
         bucket.setFaultScript(request ->
                 request.processName().equals("second") && request.key().contains("/wal/")
@@ -214,7 +221,14 @@ class LogRollbackTest {
         }
 
         assertRollbackIsReported();
-        assertThat(bucket.listKeys(LogDamage.SLOT_PREFIX)).contains(slotKeys.getLast());
+        String archiveKey = bucket.listKeys(LogDamage.ARCHIVE_PREFIX).getFirst();
+        assertThat(StoredMessages.decodeMessage(
+                                archiveKey, bucket.readObject(archiveKey).orElseThrow(), LogSlot.parser())
+                        .getSectionsList())
+                .containsAll(sections);
+        script.owner.process.kill();
+        script.owner = script.startNode("fourth");
+        assertRollbackIsReported();
     }
 
     @DetectsRemoval(SafetyRule.NEW_LEADER_READS_MANIFEST_OF_SILENT_OWNER)

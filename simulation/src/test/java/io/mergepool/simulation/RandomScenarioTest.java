@@ -21,6 +21,7 @@ class RandomScenarioTest {
             "direct append acknowledged",
             "read after direct append",
             "stream changed",
+            "sections archived",
             "log damaged",
             "node fenced",
             "merge resumed",

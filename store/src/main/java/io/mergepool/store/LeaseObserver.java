@@ -51,6 +51,17 @@ public final class LeaseObserver {
         return store.get(key).thenApply(object -> object.map(this::recordObservation));
     }
 
+    /**
+     * Like {@link #readLease}, for a lease that is never deleted. One whose reads keep failing counts as damaged, and so does one that
+     * has disappeared since an earlier read. The ETag of that is empty.
+     */
+    public CompletableFuture<Optional<Observation>> readPermanentLease() {
+        return store.getWithFallback(key, _ -> Optional.of(new byte[0]))
+                .thenApply(object -> object.or(
+                                () -> Optional.ofNullable(latest).map(_ -> new StoredObject(new byte[0], "")))
+                        .map(this::recordObservation));
+    }
+
     /** Restarts the silence timeout, because this process cannot write and the holder probably cannot either. */
     public void excuseSilence() {
         excusedNanos = latest == null ? 0 : latest.unchangedNanos();

@@ -30,6 +30,11 @@ public final class RetryingStore implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RetryingStore.class);
     private static final int FAILURES_BEFORE_FALLBACK = 3;
 
+    /** Longer than a blob server's failover. */
+    private static final Duration UNREADABLE_OBJECT_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final byte[] UNREADABLE_BODY = new byte[0];
+
     /**
      * The outcome of a conditional write.
      *
@@ -157,6 +162,46 @@ public final class RetryingStore implements AutoCloseable {
                                 : applyFallback(key, fallback, error)))
                 .setHedging(readHedging, expectedBytes)
                 .sendRequest();
+    }
+
+    /**
+     * Like {@link #get(String)}, but ends once the store has failed to return the body for 5 s, although it returns the metadata. The
+     * result then {@link #isUnreadable}, and fails any checksum.
+     */
+    public CompletableFuture<Optional<StoredObject>> getUnlessUnreadable(String key) {
+        return getUnlessUnreadable(key, _ -> Optional.empty());
+    }
+
+    /** Like {@link #getUnlessUnreadable(String)}, with the {@code fallback} of {@link #getWithFallback}. */
+    public CompletableFuture<Optional<StoredObject>> getUnlessUnreadable(
+            String key, Function<ObjectAttributes, Optional<byte[]>> fallback) {
+        long startNanos = loop.getNanoTime();
+        AtomicInteger metadataReadCount = new AtomicInteger();
+        return getWithFallback(
+                key,
+                attributes -> fallback.apply(attributes).or(() -> {
+                    long nowNanos = loop.getNanoTime();
+                    // An outage may end between one failed GET and its HEAD.
+                    if (metadataReadCount.incrementAndGet() < FAILURES_BEFORE_FALLBACK
+                            || nowNanos - startNanos < UNREADABLE_OBJECT_TIMEOUT.toNanos()) {
+                        return Optional.empty();
+                    }
+                    return Optional.of(UNREADABLE_BODY);
+                }));
+    }
+
+    public static boolean isUnreadable(StoredObject object) {
+        return object.body() == UNREADABLE_BODY;
+    }
+
+    /** Throws UNAVAILABLE if {@code object} {@link #isUnreadable}, which proves no damage, and makes this process unhealthy for a while. */
+    public void checkReadable(String key, Optional<StoredObject> object) {
+        if (object.filter(RetryingStore::isUnreadable).isPresent()) {
+            String message = "The object store keeps failing to read " + key;
+            long nowNanos = loop.getNanoTime();
+            health.recordFailedRead(nowNanos - UNREADABLE_OBJECT_TIMEOUT.toNanos(), message, nowNanos);
+            throw new MergepoolException(ErrorCode.UNAVAILABLE, message);
+        }
     }
 
     private CompletableFuture<Optional<StoredObject>> applyFallback(

@@ -99,7 +99,7 @@ public final class AdminGrpcService extends AdminServiceGrpc.AdminServiceImplBas
         Futures.respondNow(observer, () -> {
             String tenantName = deletion.getTenantName();
             tenants.startDeletion(deletion).ifPresent(tenantId -> {
-                tables.awaitDrops(tenantName);
+                tables.awaitDrops(tenantName, _ -> true);
                 statements.deleteTenantObjects(tenantName);
                 tenants.finishDeletion(tenantName, tenantId);
             });

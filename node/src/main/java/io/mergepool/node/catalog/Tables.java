@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /** Finds and edits a group's tables. Methods may block. */
 public final class Tables {
@@ -68,15 +69,28 @@ public final class Tables {
         return prepared.build();
     }
 
-    /** Returns once the placement follows the committed {@code edit}, and the nodes that can be reached have read it. Fails only with UNAVAILABLE. */
-    public void completeEdit(String tenantName, CatalogEdit edit) {
+    /** Returns a test for the id of the table that {@code edit} is about to drop. It accepts any id if this node's replica lacks the name. */
+    public LongPredicate createTableFilter(String tenantName, CatalogEdit edit) {
+        return catalog.getSnapshot()
+                .findTable(tenantName, edit.getTableName())
+                .<LongPredicate>map(
+                        table -> tableId -> tableId == table.definition().tableId())
+                .orElse(_ -> true);
+    }
+
+    /**
+     * Returns once the placement follows the committed {@code edit}, and the nodes that can be reached have read it. Fails only with UNAVAILABLE.
+     *
+     * @param tableFilter the result of {@link #createTableFilter} before the commit
+     */
+    public void completeEdit(String tenantName, CatalogEdit edit, LongPredicate tableFilter) {
         try {
             peers.publishStream(catalog.getSnapshot().getHomeStream(tenantName));
             if (edit.hasCreateTable()) {
                 catalog.getSnapshot().findTable(tenantName, edit.getTableName()).ifPresent(this::awaitPlacement);
             } else if (edit.hasDropTable()) {
                 reconciler.dropPlacements(tenantName);
-                awaitDrops(tenantName);
+                awaitDrops(tenantName, tableFilter);
             }
         } catch (RuntimeException error) {
             throw new MergepoolException(
@@ -89,12 +103,13 @@ public final class Tables {
         }
     }
 
-    /** Blocks until the owners have marked dropped every manifest of the tenant's tables that are being dropped. */
-    public void awaitDrops(String tenantName) {
+    /** Blocks until the owners have marked dropped every manifest of the tenant's tables that are being dropped and match {@code tableFilter}. */
+    public void awaitDrops(String tenantName, LongPredicate tableFilter) {
         long deadlineNanos = System.nanoTime() + Futures.REQUEST_TIMEOUT.toNanos();
         for (CatalogTable placement : catalog.getSnapshot().getMessage().getTablesList()) {
             while (placement.getIsDropping()
                     && placement.getTenantName().equals(tenantName)
+                    && tableFilter.test(placement.getTableId())
                     && catalog.getSnapshot()
                             .findPlacement(placement.getTableId())
                             .isPresent()) {

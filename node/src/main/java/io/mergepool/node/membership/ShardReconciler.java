@@ -10,6 +10,7 @@ import io.mergepool.protocol.CatalogTable;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.ShardHost;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,9 +30,13 @@ final class ShardReconciler {
     private final ShardHost host;
 
     private final Set<ShardId> busyShards = ConcurrentHashMap.newKeySet();
+    /** Apart from busyShards, because a drop ends an acquisition that waits for an unreadable object. */
+    private final Set<ShardId> droppingShards = ConcurrentHashMap.newKeySet();
+
     private final Set<ShardId> droppedShards = ConcurrentHashMap.newKeySet();
     private final Set<ShardId> failingShards = ConcurrentHashMap.newKeySet();
     private final Map<ShardId, CompletableFuture<?>> updatesByIncomingShard = new ConcurrentHashMap<>();
+    private final Map<ShardId, CompletableFuture<Boolean>> dropChecksByShard = new HashMap<>();
     private final Set<ShardId> missingShards = new HashSet<>();
 
     ShardReconciler(Catalog catalog, Peers peers, ShardHost host) {
@@ -85,17 +90,18 @@ final class ShardReconciler {
                         missingShards.add(shard);
                     }
                     int homeStreamIndex = snapshot.getHomeStream(table.getTenantName());
-                    startTransition(shard, "acquire", _ -> host.acquireShard(shard, homeStreamIndex));
+                    startTransition(busyShards, shard, "acquire", _ -> host.acquireShard(shard, homeStreamIndex));
                 }
             }
         }
         for (ShardId shard : ownedShards) {
             if (!assignedShards.contains(shard) && !updatesByIncomingShard.containsKey(shard)) {
                 isReconciled = false;
-                startTransition(shard, "release", host::releaseShard);
+                startTransition(busyShards, shard, "release", host::releaseShard);
             }
         }
         droppedShards.retainAll(assignedShards);
+        dropChecksByShard.keySet().retainAll(assignedShards);
         failingShards.retainAll(assignedShards);
         return isReconciled && failingShards.containsAll(busyShards);
     }
@@ -107,10 +113,10 @@ final class ShardReconciler {
 
     /** Each owner drops its shards. The owner of shard 0 then removes the table's placement. */
     private void advanceDrop(CatalogTable table, ShardId shard) {
-
         if (!droppedShards.contains(shard)) {
-            startTransition(shard, "drop", _ -> host.dropShard(shard).thenRun(() -> droppedShards.add(shard)));
-        } else if (shard.getShardIndex() == 0 && isDropped(table)) {
+            startTransition(
+                    droppingShards, shard, "drop", _ -> host.dropShard(shard).thenRun(() -> droppedShards.add(shard)));
+        } else if (shard.getShardIndex() == 0 && isDropped(table, shard)) {
             peers.publishUpdate((current, builder) -> builder.clearTables()
                     .addAllTables(current.getMessage().getTablesList().stream()
                             .filter(entry -> entry.getTableId() != shard.getTableId())
@@ -118,19 +124,27 @@ final class ShardReconciler {
         }
     }
 
-    private boolean isDropped(CatalogTable table) {
-        return Futures.awaitResult(
-                        Futures.collectResults(
+    /** Returns the result of the reads that an earlier pass has started. A damaged manifest counts once its owner has replaced it. */
+    private boolean isDropped(CatalogTable table, ShardId firstShard) {
+        CompletableFuture<Boolean> check = dropChecksByShard.computeIfAbsent(
+                firstShard,
+                _ -> Futures.collectResults(
                                 CatalogSnapshot.listShardIds(table.getTableId(), table.getNodeNamesCount()).stream()
                                         .map(host::readManifest)
-                                        .toList()),
-                        "read the manifests of table_id=" + table.getTableId())
-                .stream()
-                .allMatch(manifest -> manifest.map(Manifest::getIsDropped).orElse(true));
+                                        .toList())
+                        .thenApply(manifests -> manifests.stream()
+                                .allMatch(manifest ->
+                                        manifest.map(Manifest::getIsDropped).orElse(true)))
+                        .exceptionally(_ -> false));
+        return check.isDone() && dropChecksByShard.remove(firstShard, check) && check.join();
     }
 
-    private void startTransition(ShardId shard, String action, Function<ShardId, CompletableFuture<Void>> transition) {
-        if (!busyShards.add(shard)) {
+    private void startTransition(
+            Set<ShardId> runningShards,
+            ShardId shard,
+            String action,
+            Function<ShardId, CompletableFuture<Void>> transition) {
+        if (!runningShards.add(shard)) {
             return;
         }
         var _ = transition.apply(shard).whenComplete((_, error) -> {
@@ -144,7 +158,7 @@ final class ShardReconciler {
                         shard.getShardIndex(),
                         error);
             }
-            busyShards.remove(shard);
+            runningShards.remove(shard);
         });
     }
 }

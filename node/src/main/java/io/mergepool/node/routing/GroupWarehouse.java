@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -142,6 +143,7 @@ public final class GroupWarehouse implements Warehouse {
             return Futures.startOperation(() -> batchRouter.commitRecord(caller, writes, requestId, header));
         }
         CatalogEdit edit = tables.prepareEdit(caller.tenantName(), header.getCatalogEdit());
+        LongPredicate tableFilter = tables.createTableFilter(caller.tenantName(), edit);
         CommitOutcome outcome = batchRouter
                 .commitRecord(
                         caller,
@@ -150,7 +152,7 @@ public final class GroupWarehouse implements Warehouse {
                         header.toBuilder().setCatalogEdit(edit).build())
                 .join();
         if (outcome.hasRowCount()) {
-            tables.completeEdit(caller.tenantName(), edit);
+            tables.completeEdit(caller.tenantName(), edit, tableFilter);
         }
         return CompletableFuture.completedFuture(outcome);
     }

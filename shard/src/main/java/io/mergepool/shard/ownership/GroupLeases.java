@@ -1,5 +1,6 @@
 package io.mergepool.shard.ownership;
 
+import com.google.common.base.Strings;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
@@ -156,7 +157,7 @@ public final class GroupLeases {
     }
 
     public CompletableFuture<Boolean> checkLeaseExists(String nodeId) {
-        return context.store.get(leasePrefix + nodeId).thenApply(Optional::isPresent);
+        return context.store.getAttributes(leasePrefix + nodeId).thenApply(Optional::isPresent);
     }
 
     private CompletableFuture<Void> readDueLeases() {
@@ -204,7 +205,7 @@ public final class GroupLeases {
         if (ownLease.isOverdue() && SafetyRule.OVERDUE_LEASE_RESTARTS_SILENCE_TIMEOUT.isEnforced()) {
             observer.excuseSilence();
         }
-        return observer.readLease().thenCompose(result -> {
+        return observer.readPermanentLease().thenCompose(result -> {
             Observation observation = result.orElseThrow(() ->
                     new MergepoolException(ErrorCode.CORRUPT_DATA, "Lease " + leasePrefix + nodeId + " is missing"));
             if (observation.isDamaged()) {
@@ -238,7 +239,9 @@ public final class GroupLeases {
                 .build();
         CompletableFuture<WriteResult> revocation = SafetyRule.TAKEOVER_REVOKES_LEASE.isEnforced()
                 ? context.store.writeConditionally(
-                        leasePrefix + nodeId, StoredMessages.encodeMessage(leasePrefix + nodeId, revoked), etag)
+                        leasePrefix + nodeId,
+                        StoredMessages.encodeMessage(leasePrefix + nodeId, revoked),
+                        Strings.emptyToNull(etag))
                 : CompletableFuture.completedFuture(new WriteResult(true, Optional.empty()));
         return revocation.thenAccept(result -> {
             if (result.isApplied()) {

@@ -93,7 +93,7 @@ final class ShardClaims {
 
     /** Marks a shard dropped without opening it, so that a shard with damaged files can be dropped too. */
     CompletableFuture<Void> dropShard(ShardId shard) {
-        return StoredManifest.readWithVersion(context.store, shard).thenCompose(result -> {
+        return StoredManifest.readForDrop(context.store, shard).thenCompose(result -> {
             if (result.isEmpty()) {
                 return StoredManifest.createManifest(
                                 context.store,
@@ -110,7 +110,7 @@ final class ShardClaims {
             if (result.get().isRolledBack()) {
                 return dropRolledBackShard(result.get()).thenCompose(_ -> dropShard(shard));
             }
-            return findRevokedOwner(manifest)
+            return findRevokedOwnerForDrop(manifest)
                     .thenCompose(lease -> lease.filter(_ -> !manifest.hasLog())
                             .map(this::fenceLog)
                             .orElseGet(() -> CompletableFuture.completedFuture(null)))
@@ -126,7 +126,7 @@ final class ShardClaims {
     /** The log would refuse the manifest's attachment. Its leader removes the shard when it finds the manifest dropped. */
     private CompletableFuture<Optional<StoredManifest>> dropRolledBackShard(StoredManifest stored) {
         String ownerId = stored.version().content().getOwnerId();
-        return findRevokedOwner(stored.manifest().toBuilder()
+        return findRevokedOwnerForDrop(stored.manifest().toBuilder()
                         .setOwnerId(ownerId)
                         .setOwnerName(ownerId)
                         .build())
@@ -161,6 +161,16 @@ final class ShardClaims {
             }
             return lease;
         });
+    }
+
+    /** This node has released the shard, although damage may have kept that out of the bucket. A missing lease cannot be renewed. */
+    private CompletableFuture<Optional<LeaseRecord>> findRevokedOwnerForDrop(Manifest manifest) {
+        return manifest.getOwnerId().equals(context.nodeId)
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : findRevokedOwner(manifest)
+                        .exceptionallyCompose(error -> MergepoolException.hasCode(error, ErrorCode.CORRUPT_DATA)
+                                ? CompletableFuture.completedFuture(Optional.empty())
+                                : CompletableFuture.failedFuture(error));
     }
 
     /** Returns {@code manifest} with whatever an owner of format version 1 logged and did not flush. */

@@ -2,7 +2,9 @@ package io.mergepool.shard.ownership;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
@@ -78,6 +80,7 @@ public final class ShardSet {
     /** Those that stay counted from the release of their shard to its next claim. */
     private final Map<ShardId, ShardBacklog> reopeningBacklogs = new LinkedHashMap<>();
 
+    private final Multiset<ShardId> droppingShards = LinkedHashMultiset.create();
     private final List<DrainingShard> drainingShards = new ArrayList<>();
     private CompletableFuture<Void> deletion = CompletableFuture.completedFuture(null);
     private CompletableFuture<Void> snapshotUpdate = CompletableFuture.completedFuture(null);
@@ -311,14 +314,26 @@ public final class ShardSet {
     }
 
     public CompletableFuture<Void> dropShard(ShardId id) {
+        droppingShards.add(id);
         return runTransition(
-                id,
-                () -> groupCollector
-                        .createDropMarker(id)
-                        .thenRun(() -> Optional.ofNullable(shardsById.get(id)).ifPresent(OwnedShard::prepareDrop))
-                        .thenCompose(_ -> releaseIfOwned(id))
-                        .thenCompose(_ -> claims.dropShard(id))
-                        .thenRun(() -> unreadableShards.removeShard(id)));
+                        id,
+                        () -> groupCollector
+                                .createDropMarker(id)
+                                .thenRun(() ->
+                                        Optional.ofNullable(shardsById.get(id)).ifPresent(OwnedShard::prepareDrop))
+                                .thenCompose(_ -> releaseIfOwned(id))
+                                .thenCompose(_ -> claims.dropShard(id))
+                                .thenRun(() -> unreadableShards.removeShard(id)))
+                .whenComplete((_, _) -> droppingShards.remove(id));
+    }
+
+    /** A replay can wait for an unreadable slot without a timeout, and the drop waits for that transition. */
+    private void cancelReplaysOfDroppingShards() {
+        for (ShardId id : List.copyOf(droppingShards.elementSet())) {
+            Optional.ofNullable(shardsById.get(id))
+                    .filter(shard -> !shard.isReadable())
+                    .ifPresent(OwnedShard::prepareDrop);
+        }
     }
 
     /** Releases every shard and admits no other. */
@@ -380,6 +395,7 @@ public final class ShardSet {
 
     public void handleTick() {
         unreadableShards.removeExpiredShards();
+        cancelReplaysOfDroppingShards();
         flushOldShards();
         List.copyOf(orderedShards).forEach(OwnedShard::handleTick);
         flushPolicy.flushLargestShards();

@@ -24,6 +24,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,18 +39,44 @@ public record StoredManifest(Manifest manifest, String etag, StoredManifestVersi
     /** The shards of a table share one copy of its schema. */
     private static final Interner<SchemaMessage> SCHEMAS = Interners.newWeakInterner();
 
-    /** Does not detect a manifest that has been rolled back. */
+    /** Does not detect a manifest that has been rolled back. Fails with UNAVAILABLE if it is unreadable. */
     public static CompletableFuture<Optional<Manifest>> readManifest(RetryingStore store, ShardId shard) {
         return readObject(store, shard).thenApply(result -> result.map(ManifestObject::manifest));
     }
 
-    /** Reads the manifest and the version record. See {@link #isRolledBack}. */
+    /** Reads the manifest and the version record. See {@link #isRolledBack}. Fails with UNAVAILABLE if either is unreadable. */
     static CompletableFuture<Optional<StoredManifest>> readWithVersion(RetryingStore store, ShardId shard) {
-        CompletableFuture<Optional<ManifestObject>> firstRead = readObject(store, shard);
-        CompletableFuture<StoredManifestVersion> version = StoredManifestVersion.readVersion(
-                store,
-                shard,
-                () -> firstRead.state() == Future.State.SUCCESS
+        return readWithVersion(
+                () -> readObject(store, shard), expected -> StoredManifestVersion.readVersion(store, shard, expected));
+    }
+
+    /**
+     * Like {@link #readWithVersion}, but damage is no error. A damaged or unreadable manifest is returned as one of version 0, which
+     * counts as rolled back.
+     */
+    static CompletableFuture<Optional<StoredManifest>> readForDrop(RetryingStore store, ShardId shard) {
+        return readWithVersion(
+                () -> store.getUnlessUnreadable(BucketLayout.getManifestKey(shard))
+                        .thenApply(result -> result.map(
+                                object -> new ManifestObject(decodeOrDefault(shard, object), object.etag()))),
+                expected -> StoredManifestVersion.readVersionOrDefault(store, shard, expected));
+    }
+
+    private static Manifest decodeOrDefault(ShardId shard, StoredObject object) {
+        try {
+            return decodeManifest(BucketLayout.getManifestKey(shard), object);
+        } catch (MergepoolException error) {
+            LOGGER.warn("The drop replaces a damaged or unreadable manifest: {}", error.getMessage());
+            return Manifest.newBuilder().setShard(shard).build();
+        }
+    }
+
+    private static CompletableFuture<Optional<StoredManifest>> readWithVersion(
+            Supplier<CompletableFuture<Optional<ManifestObject>>> manifestReader,
+            Function<Supplier<Optional<Manifest>>, CompletableFuture<StoredManifestVersion>> versionReader) {
+        CompletableFuture<Optional<ManifestObject>> firstRead = manifestReader.get();
+        CompletableFuture<StoredManifestVersion> version =
+                versionReader.apply(() -> firstRead.state() == Future.State.SUCCESS
                         ? firstRead.resultNow().map(ManifestObject::manifest)
                         : Optional.empty());
         // The first read of the manifest may precede a swap that the version record reflects.
@@ -56,15 +84,16 @@ public record StoredManifest(Manifest manifest, String etag, StoredManifestVersi
                 .thenCompose(
                         stored -> stored.filter(StoredManifest::isRolledBack).isPresent()
                                         && SafetyRule.ROLLBACK_IS_CONFIRMED_BY_SECOND_READ.isEnforced()
-                                ? combineReads(readObject(store, shard), version)
+                                ? combineReads(manifestReader.get(), version)
                                 : CompletableFuture.completedFuture(stored));
     }
 
     private static CompletableFuture<Optional<ManifestObject>> readObject(RetryingStore store, ShardId shard) {
         String key = BucketLayout.getManifestKey(shard);
-        return store.get(key)
-                .thenApply(
-                        result -> result.map(object -> new ManifestObject(decodeManifest(key, object), object.etag())));
+        return store.getUnlessUnreadable(key).thenApply(result -> {
+            store.checkReadable(key, result);
+            return result.map(object -> new ManifestObject(decodeManifest(key, object), object.etag()));
+        });
     }
 
     private static CompletableFuture<Optional<StoredManifest>> combineReads(
@@ -84,7 +113,13 @@ public record StoredManifest(Manifest manifest, String etag, StoredManifestVersi
                                         && SafetyRule.LEADER_RECORDS_MANIFEST_VERSION.isEnforced())
                                 .map(stored -> stored.recordVersion(store, false))
                                 .orElseGet(() -> CompletableFuture.completedFuture(result)))
-                .thenApply(result -> result.map(StoredManifest::manifest));
+                .thenApply(result -> result.map(StoredManifest::manifest))
+                // A drop does not replace the unreadable record of a missing manifest.
+                .exceptionallyCompose(error -> readManifest(store, shard)
+                        .thenCompose(
+                                result -> result.filter(Manifest::getIsDropped).isPresent()
+                                        ? CompletableFuture.completedFuture(result)
+                                        : CompletableFuture.failedFuture(error)));
     }
 
     private static Manifest decodeManifest(String key, StoredObject object) {
@@ -106,7 +141,7 @@ public record StoredManifest(Manifest manifest, String etag, StoredManifestVersi
 
     /** A drop is final, and may replace a missing or earlier manifest. */
     boolean isRolledBack() {
-        return !manifest.getIsDropped() && version.supersedesManifest(manifest);
+        return !manifest.getIsDropped() && (manifest.getVersion() == 0 || version.supersedesManifest(manifest));
     }
 
     /** Does nothing if the shard already has a manifest. Fails with UNAVAILABLE on a full store, and takes nothing of its reserve. */
@@ -128,8 +163,10 @@ public record StoredManifest(Manifest manifest, String etag, StoredManifestVersi
      * a conflict, or if another writer has recorded a later version meanwhile.
      */
     CompletableFuture<Optional<StoredManifest>> swapManifest(RetryingStore store, Manifest content) {
-        Manifest next =
-                content.toBuilder().setVersion(manifest.getVersion() + 1).build();
+        Manifest next = content.toBuilder()
+                .setVersion(manifest.getVersion() + 1)
+                .setPreviousVersionRecord(version.content())
+                .build();
         validateManifest(next);
         return writeManifest(store, next, etag);
     }
@@ -150,21 +187,21 @@ public record StoredManifest(Manifest manifest, String etag, StoredManifestVersi
                                         result.current().orElseThrow().etag()));
     }
 
-    /** If the version record still names this manifest, an earlier or missing one is damage, which {@code next} repairs. */
+    /** If the version record still names this manifest, an earlier, damaged or missing one is a fault of the store, which {@code next} repairs. */
     private CompletableFuture<Optional<StoredManifest>> replaceIfRolledBack(
             RetryingStore store, Manifest next, Optional<StoredObject> current) {
         String key = BucketLayout.getManifestKey(next.getShard());
         if (current.filter(object -> isSuccessor(key, object)).isPresent()) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        return StoredManifestVersion.readVersion(store, next.getShard(), () -> Optional.of(manifest))
+        return StoredManifestVersion.readVersionOrDefault(store, next.getShard(), () -> Optional.of(manifest))
                 .thenCompose(recorded -> {
                     if (!recorded.matchesManifest(manifest)
                             || SafetyRule.OWNER_REPLACES_ROLLED_BACK_MANIFEST.isRemoved()) {
                         return CompletableFuture.completedFuture(Optional.empty());
                     }
                     LOGGER.warn(
-                            "Replacing manifest {}, which is missing or older than version={}",
+                            "Replacing manifest {}, which is missing, damaged or older than version={}",
                             key,
                             manifest.getVersion());
                     return writeManifest(
@@ -172,13 +209,13 @@ public record StoredManifest(Manifest manifest, String etag, StoredManifestVersi
                 });
     }
 
-    /** An object that cannot be decoded may be a later manifest too. */
+    /** An intact object that cannot be decoded may be a manifest of a later format version. */
     private boolean isSuccessor(String key, StoredObject object) {
         try {
             Manifest other = decodeManifest(key, object);
             return other.getIsDropped() || other.getVersion() > manifest.getVersion();
         } catch (MergepoolException _) {
-            return true;
+            return !StoredMessages.isDamaged(key, object.body());
         }
     }
 

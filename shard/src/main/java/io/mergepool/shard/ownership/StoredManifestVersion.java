@@ -32,24 +32,40 @@ record StoredManifestVersion(
     private static final ByteString PADDING = ByteString.copyFrom(new byte[TransferClass.MAX_CONTROL_BYTES]);
 
     /**
-     * @param expectedManifest if the store cannot read the body, a record that names this manifest is recognized by its size
-     *     and checksum. Any other record may prove a rollback, so its read is repeated. Runs on any thread
+     * Fails with UNAVAILABLE if the record is unreadable, because it may prove a rollback.
+     *
+     * @param expectedManifest if the store cannot read the body, the record of this manifest and the one before it are recognized by
+     *     their size and checksum. Runs on any thread
      */
     static CompletableFuture<StoredManifestVersion> readVersion(
             RetryingStore store, ShardId shard, Supplier<Optional<Manifest>> expectedManifest) {
         String key = BucketLayout.getManifestVersionKey(shard);
-        return store.getWithFallback(
-                        key,
-                        attributes -> expectedManifest.get().stream()
-                                .map(StoredManifestVersion::createContent)
-                                .flatMap(content -> Stream.of(content, addPadding(content)))
-                                .flatMap(content -> Stream.of(
-                                        StoredMessages.encodeMessage(key, content),
-                                        StoredMessages.encodeVersion4Message(content)))
-                                .filter(body -> attributes.matchesBody(body)
-                                        || SafetyRule.UNREADABLE_VERSION_RECORD_MATCHES_CHECKSUM.isRemoved())
-                                .findFirst())
-                .thenApply(object -> decodeVersion(key, object));
+        return readObject(store, key, expectedManifest).thenApply(object -> {
+            store.checkReadable(key, object);
+            return decodeVersion(key, object);
+        });
+    }
+
+    /** Like {@link #readVersion}, but an unreadable record counts as damaged, and so names no manifest. */
+    static CompletableFuture<StoredManifestVersion> readVersionOrDefault(
+            RetryingStore store, ShardId shard, Supplier<Optional<Manifest>> expectedManifest) {
+        String key = BucketLayout.getManifestVersionKey(shard);
+        return readObject(store, key, expectedManifest).thenApply(object -> decodeVersion(key, object));
+    }
+
+    private static CompletableFuture<Optional<StoredObject>> readObject(
+            RetryingStore store, String key, Supplier<Optional<Manifest>> expectedManifest) {
+        return store.getUnlessUnreadable(
+                key,
+                attributes -> expectedManifest.get().stream()
+                        .flatMap(manifest -> Stream.of(createContent(manifest), manifest.getPreviousVersionRecord()))
+                        .flatMap(content -> Stream.of(content, addPadding(content)))
+                        .flatMap(content -> Stream.of(
+                                StoredMessages.encodeMessage(key, content),
+                                StoredMessages.encodeVersion4Message(content)))
+                        .filter(body -> attributes.matchesBody(body)
+                                || SafetyRule.UNREADABLE_VERSION_RECORD_MATCHES_CHECKSUM.isRemoved())
+                        .findFirst());
     }
 
     private static ManifestVersion addPadding(ManifestVersion content) {

@@ -138,13 +138,14 @@ public final class GroupLog implements TenantCatalogs {
     }
 
     /**
-     * Completes once the log accepts no more writes to a shard that this node has claimed in order to drop it. A damaged log
+     * Completes once the log accepts no more writes to a shard that this node has claimed in order to drop it. A damaged or unreadable log
      * does not prevent the drop. Fails with NOT_OWNER once this node is isolated.
      */
     public CompletableFuture<Void> closeForDrop(Manifest claimed) {
         CompletableFuture<Void> closing = new CompletableFuture<>();
         ShardLog log = createShardLog(claimed, DISCARDING_SUBSCRIBER, _ -> closing.complete(null));
         HostContext.forwardOutcome(log.attachShard(claimed), closing);
+        HostContext.forwardOutcome(log.firstAppend, closing);
         failWhenIsolated(closing, claimed.getShard());
         return closing.whenComplete((_, _) -> log.detachShard(context.createNotOwnerError(claimed.getShard())));
     }

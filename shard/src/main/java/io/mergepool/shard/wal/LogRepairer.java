@@ -44,11 +44,18 @@ final class LogRepairer {
     private final SlotPipeline pipeline;
     private final LeaderCatalog catalog;
     private final IndexCheckpointer indexCheckpointer;
+    private final ArchiveStore archives;
     private final MemoryReservation memory;
 
     private final Map<List<String>, Verification> verificationsByKeys = new HashMap<>();
 
-    LogRepairer(LeaderTerm term, SlotPipeline pipeline, LeaderCatalog catalog, IndexCheckpointer indexCheckpointer) {
+    LogRepairer(
+            LeaderTerm term,
+            SlotPipeline pipeline,
+            LeaderCatalog catalog,
+            IndexCheckpointer indexCheckpointer,
+            ArchiveStore archives) {
+        this.archives = archives;
         this.term = term;
         this.pipeline = pipeline;
         this.catalog = catalog;
@@ -97,7 +104,8 @@ final class LogRepairer {
     }
 
     private Stream<CopiedObject> listNamedObjects() {
-        return Stream.concat(catalog.listCommittedParts(), indexCheckpointer.listObjects());
+        return Streams.concat(
+                catalog.listCommittedParts(), indexCheckpointer.listObjects(), archives.listNamedObjects());
     }
 
     private Stream<CopiedObject> listSlots(long endSlot) {

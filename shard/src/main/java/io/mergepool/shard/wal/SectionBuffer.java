@@ -82,10 +82,15 @@ final class SectionBuffer {
 
     /** Records that the section of {@code slot}, if there is one, has been added from the store. */
     void markLoaded(long slot) {
-        if (slot != loadedEndSlot) {
-            loadedStartSlot = slot;
+        markLoaded(slot, slot + 1);
+    }
+
+    /** The same for each slot from {@code startSlot} up to {@code endSlot}. */
+    void markLoaded(long startSlot, long endSlot) {
+        if (startSlot != loadedEndSlot) {
+            loadedStartSlot = startSlot;
         }
-        loadedEndSlot = slot + 1;
+        loadedEndSlot = endSlot;
     }
 
     /**

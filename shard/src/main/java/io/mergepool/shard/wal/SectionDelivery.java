@@ -11,6 +11,7 @@ import io.mergepool.protocol.LogFetch;
 import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.LogSection;
 import io.mergepool.protocol.LogSlot;
+import io.mergepool.protocol.SectionArchive;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.HostContext;
 import java.time.Duration;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -52,6 +54,8 @@ final class SectionDelivery {
     /** For each shard whose owner is behind what is in memory, the slot that it fetches next. */
     private final Map<StreamShard, Long> replaySlots = new LinkedHashMap<>();
 
+    private final ArchiveStore archives;
+
     private long committedEndSlot;
     private long lastFetchNanos;
     /** At least {@link #computeBufferedBytes}. */
@@ -59,12 +63,14 @@ final class SectionDelivery {
 
     private boolean isReading;
     private boolean isReadingBackward;
+    private boolean isReadingArchives;
     /** The end of the last batch of {@link #readForward}. */
     private long forwardEndSlot;
     /** {@link #readBackward} does not start here again, because that would make no progress. */
     private long attemptedBackwardEndSlot;
 
-    SectionDelivery(LeaderTerm term, Map<ShardId, StreamShard> shards, long committedEndSlot) {
+    SectionDelivery(LeaderTerm term, Map<ShardId, StreamShard> shards, ArchiveStore archives, long committedEndSlot) {
+        this.archives = archives;
         this.term = term;
         this.shards = shards;
         this.committedEndSlot = committedEndSlot;
@@ -263,8 +269,8 @@ final class SectionDelivery {
                     replaySlot == null ? mayReadAhead && mayReplaySoon : mayReadAhead || missingSlot == startSlot;
             if (isDue
                     && missingSlot < committedEndSlot
-                    && (term.slots.isReadDue(missingSlot)
-                            || SafetyRule.UNREADABLE_SLOT_BLOCKS_NO_OTHER_REPLAY.isRemoved())
+                    && !shard.isArchived(missingSlot)
+                    && term.slots.isReadDue(missingSlot)
                     && shard.findSlotError(missingSlot).isEmpty()) {
                 missingSlots.put(shard, missingSlot);
             }
@@ -286,6 +292,7 @@ final class SectionDelivery {
     }
 
     private void readMissingSlots() {
+        readArchives();
         Map<StreamShard, Long> missingSlots = isReading && isReadingBackward ? Map.of() : findMissingSlots();
         if (missingSlots.isEmpty() || !evictLiveSections()) {
             return;
@@ -296,6 +303,60 @@ final class SectionDelivery {
         if (!isReadingBackward && mayReadAhead()) {
             readBackward(missingSlots);
         }
+    }
+
+    /** Loads the next archive of the shards whose owners wait for one, as many as fit in a read batch. */
+    private void readArchives() {
+        if (isReadingArchives) {
+            return;
+        }
+        List<CompletableFuture<Void>> loads = new ArrayList<>();
+        long sizeBytes = 0;
+        for (Map.Entry<StreamShard, Long> replay : replaySlots.entrySet()) {
+            StreamShard shard = replay.getKey();
+            long slot = Math.max(replay.getValue(), shard.neededSlot);
+            if (!shard.isArchived(slot)
+                    || shard.findMissingSlot(slot) != slot
+                    || shard.findSlotError(slot).isPresent()) {
+                continue;
+            }
+            Optional<SectionArchive> archive = shard.listArchives(slot).stream().findFirst();
+            if (archive.isEmpty()) {
+                shard.sections.markLoaded(slot, shard.getFirstPinnedSlot());
+            } else if (sizeBytes < term.memory.getReadBatchBytes()
+                    && archives.isReadDue(archive.get())
+                    && evictLiveSections()) {
+                sizeBytes += archive.get().getSizeBytes();
+                loads.add(loadArchive(shard, archive.get(), slot));
+            }
+        }
+        if (!loads.isEmpty()) {
+            isReadingArchives = true;
+            term.handleResult(HostContext.combineFutures(loads), _ -> isReadingArchives = false);
+        }
+    }
+
+    private CompletableFuture<Void> loadArchive(StreamShard shard, SectionArchive archive, long startSlot) {
+        CompletableFuture<Void> load = new CompletableFuture<>();
+        term.handleRead(
+                archives.readSections(shard.id, archive, startSlot),
+                sections -> {
+                    if (shard.equals(shards.get(shard.id))) {
+                        EncodedSection.encodeSections(sections).forEach(this::addSection);
+                        shard.sections.markLoaded(startSlot, archive.getEndSlot());
+                    }
+                    load.complete(null);
+                },
+                error -> {
+                    // An archive that the shard has lost meanwhile may rightly be deleted.
+                    if (error.getCode() == ErrorCode.CORRUPT_DATA
+                            && shard.listArchives(startSlot).contains(archive)) {
+                        LOGGER.error("Cannot replay log stream {}: {}", term.streamIndex, error.getMessage());
+                        shard.recordSlotError(startSlot, String.valueOf(error.getMessage()));
+                    }
+                    load.complete(null);
+                });
+        return load;
     }
 
     /**

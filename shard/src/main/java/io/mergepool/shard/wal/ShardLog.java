@@ -86,6 +86,9 @@ public final class ShardLog {
     /** Set from a failed append until one has succeeded with no other in flight. */
     private boolean isResending;
 
+    /** Completes when the leader has stored an entry, which may be long before the replay reaches it. */
+    final CompletableFuture<Void> firstAppend = new CompletableFuture<>();
+
     private boolean isDetached;
     private Runnable unattachedFetchHandler = () -> {};
 
@@ -292,6 +295,7 @@ public final class ShardLog {
             sendUnstoredEntries();
         }
         follower.requestFetch(this);
+        firstAppend.complete(null);
     }
 
     /** Any error but CORRUPT_DATA is transient, and the call is repeated. */

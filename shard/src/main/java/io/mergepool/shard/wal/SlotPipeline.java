@@ -55,6 +55,9 @@ final class SlotPipeline {
         /** For a slot with a checkpoint: the lowest slot that a leader who recovers from it may read. */
         long neededSlot;
 
+        /** The same, but also at most the first slot of any archived section. */
+        long unflushedSlot;
+
         /** The shards with rows, if an assembler has those. Null for any other slot. */
         @Nullable
         Set<ShardId> assembledShards;
@@ -123,6 +126,8 @@ final class SlotPipeline {
     private long bytesSinceCheckpoint;
     private boolean hasUntrimmableEntries = true;
     private long trimmableEndSlot;
+    private long flushedEndSlot;
+    private long committedCheckpointSlot = -1;
     private long committedEndSlot;
     private long lastCommitNanos;
 
@@ -173,6 +178,21 @@ final class SlotPipeline {
     /** Returns the slot below which, by the last committed checkpoint, nothing is needed. */
     long getTrimmableEndSlot() {
         return trimmableEndSlot;
+    }
+
+    /** Like {@link #getTrimmableEndSlot}, but no archive has an unflushed section below it either. */
+    long getFlushedEndSlot() {
+        return flushedEndSlot;
+    }
+
+    /** Returns the slot of the last checkpoint that this term has committed, or -1. */
+    long getCommittedCheckpointSlot() {
+        return committedCheckpointSlot;
+    }
+
+    /** Makes {@link #checkpointIfFlushed} write a checkpoint even if the stream stays idle. */
+    void requestCheckpoint() {
+        hasUntrimmableEntries = true;
     }
 
     /** Returns the size of a slot that has waited for {@code timeoutCount} leader timeouts, unless a small one would wait too. */
@@ -348,8 +368,8 @@ final class SlotPipeline {
 
     private OptionalLong findNeededSlot() {
         return shards.values().stream()
-                .filter(StreamShard::needsSlots)
-                .mapToLong(shard -> shard.neededSlot)
+                .filter(StreamShard::pinsSlots)
+                .mapToLong(StreamShard::getFirstPinnedSlot)
                 .min();
     }
 
@@ -447,6 +467,10 @@ final class SlotPipeline {
             if (SafetyRule.TRIMMING_KEEPS_SLOTS_OF_RECENT_REQUESTS.isEnforced()) {
                 slot.neededSlot = Math.min(slot.neededSlot, slot.number - requestSlotCount);
             }
+            slot.unflushedSlot = shards.values().stream()
+                    .filter(StreamShard::needsSlots)
+                    .mapToLong(shard -> shard.neededSlot)
+                    .reduce(slot.neededSlot, Math::min);
             lastCheckpointIndexName = index.getCheckpointName();
             catalog.recordSealedCheckpoint();
             lastCheckpointNeededSlot = slot.neededSlot;
@@ -526,6 +550,10 @@ final class SlotPipeline {
                 SafetyRule.TRIMMING_WAITS_FOR_CHECKPOINT.isEnforced()
                         ? slot.neededSlot
                         : findNeededSlot().orElse(slot.number));
+        if (slot.content.hasCheckpoint()) {
+            committedCheckpointSlot = slot.number;
+            flushedEndSlot = slot.unflushedSlot;
+        }
         commitListener.accept(slot.content, slot.sections);
         slot.commitHandlers.forEach(Runnable::run);
     }

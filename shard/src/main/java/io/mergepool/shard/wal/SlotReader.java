@@ -36,6 +36,9 @@ final class SlotReader {
 
     private final LeaderTerm term;
     private final Map<Long, Failure> failuresBySlot = new HashMap<>();
+    /** A replay and the {@link SectionArchiver} share these. */
+    private final Map<Long, CompletableFuture<LogSlot>> readsBySlot = new HashMap<>();
+
     /** From the recovery's listing, and of the slots that this term has sent. */
     private final NavigableMap<Long, Long> sizesBySlot = new TreeMap<>();
 
@@ -75,7 +78,9 @@ final class SlotReader {
     /** Returns false shortly after a read of {@code slot} has failed with UNAVAILABLE. */
     boolean isReadDue(long slot) {
         Failure failure = failuresBySlot.get(slot);
-        return failure == null || term.loop.getNanoTime() - failure.endNanos() >= FAILED_SLOT_READ_INTERVAL.toNanos();
+        return failure == null
+                || term.loop.getNanoTime() - failure.endNanos() >= FAILED_SLOT_READ_INTERVAL.toNanos()
+                || SafetyRule.UNREADABLE_SLOT_BLOCKS_NO_OTHER_REPLAY.isRemoved();
     }
 
     /**
@@ -83,10 +88,24 @@ final class SlotReader {
      * UNAVAILABLE if the store keeps failing instead. The next reads of that slot then repeat no attempt.
      */
     CompletableFuture<LogSlot> readSlot(long slot) {
+        return readSlot(slot, term.getStream().getObjectKeys(slot));
+    }
+
+    /** Like {@link #readSlot(long)}, for a {@code slot} that may be below start_slot. */
+    CompletableFuture<LogSlot> readSlot(long slot, List<String> keys) {
+        CompletableFuture<LogSlot> read = readsBySlot.get(slot);
+        if (read == null) {
+            read = startRead(slot, keys);
+            readsBySlot.put(slot, read);
+            var _ = read.whenComplete((_, _) -> readsBySlot.remove(slot));
+        }
+        return read;
+    }
+
+    private CompletableFuture<LogSlot> startRead(long slot, List<String> keys) {
         Failure failure = failuresBySlot.remove(slot);
         long startNanos = failure == null ? term.loop.getNanoTime() : failure.startNanos();
         Duration retryTimeout = failure == null ? RETRY_TIMEOUT : Duration.ZERO;
-        List<String> keys = term.getStream().getObjectKeys(slot);
         CompletableFuture<LogSlot> result = new CompletableFuture<>();
         CompletableFuture<LogSlot> slotRead = readObject(keys.getFirst(), slot, retryTimeout, result);
         CompletableFuture<Void> isCopyNeeded = new CompletableFuture<>();

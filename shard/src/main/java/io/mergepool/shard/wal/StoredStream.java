@@ -182,6 +182,11 @@ record StoredStream(String prefix, StoredRecord original, StoredRecord copy) {
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
+    /** Returns {@code slotKey} and the key of its copy. */
+    List<String> listObjectKeys(String slotKey) {
+        return listSlotKeys(slotKey.substring(slotKey.lastIndexOf('/') + 1));
+    }
+
     private List<String> listSlotKeys(String name) {
         return List.of(prefix + SLOT_DIRECTORY + name, prefix + COPY_DIRECTORY + name);
     }

@@ -145,7 +145,8 @@ final class StreamLeader {
         recoveryError = null;
         Map<ShardId, StreamShard> shards = recovered.shards();
         term.rollbackCheck.startServing(shards);
-        SectionDelivery delivery = new SectionDelivery(term, shards, recovered.endSlot());
+        ArchiveStore archives = new ArchiveStore(term, shards);
+        SectionDelivery delivery = new SectionDelivery(term, shards, archives, recovered.endSlot());
         IndexCheckpointer indexCheckpointer = recovered.indexCheckpointer();
         DeduplicationIndex index = indexCheckpointer.getIndex();
         LeaderCatalog catalog = recovered.catalog();
@@ -169,10 +170,10 @@ final class StreamLeader {
                 new ProposalAdmission(term, shards, pipeline, commits, assemblers),
                 admission,
                 delivery,
-                new StreamTrimmer(term, shards, pipeline, admission, catalog),
+                new StreamTrimmer(term, shards, pipeline, admission, catalog, archives),
                 catalog,
                 indexCheckpointer);
-        new LogRepairer(term, pipeline, catalog, indexCheckpointer).startPasses();
+        new LogRepairer(term, pipeline, catalog, indexCheckpointer, archives).startPasses();
         if (isResigning) {
             clearLeader(parts);
         }

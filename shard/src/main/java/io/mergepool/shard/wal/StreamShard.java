@@ -3,10 +3,12 @@ package io.mergepool.shard.wal;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.LogVolume;
+import io.mergepool.protocol.SectionArchive;
 import io.mergepool.protocol.ShardBatch;
 import io.mergepool.protocol.ShardCredit;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StreamShardState;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -36,6 +38,11 @@ final class StreamShard {
     /** The slot of the first table edit after the last entry of an owner. The shard may have yet to join this stream. */
     private OptionalLong firstEditSlot;
 
+    /** See {@link SectionArchiver}. May include some that the shard has flushed. */
+    private List<SectionArchive> archives;
+
+    private long archivedEndSlot;
+
     /** See {@link TombstoneHolds}. */
     OptionalLong tombstoneHoldSlot;
 
@@ -57,6 +64,9 @@ final class StreamShard {
     String ownerId = "";
 
     String ownerAddress = "";
+
+    /** When the {@link SectionArchiver} of this term first saw the shard, which may have had no time to send credit. */
+    OptionalLong firstArchiverPassNanos = OptionalLong.empty();
 
     long lastCreditNanos;
     long lastFetchNanos;
@@ -88,6 +98,8 @@ final class StreamShard {
         firstEditSlot = state.hasFirstEditSlot() ? OptionalLong.of(state.getFirstEditSlot()) : OptionalLong.empty();
         tombstoneHoldSlot =
                 state.hasTombstoneHoldSlot() ? OptionalLong.of(state.getTombstoneHoldSlot()) : OptionalLong.empty();
+        archives = state.getArchivesList();
+        archivedEndSlot = state.getArchivedEndSlot();
         restoreCredit(state.getCredit());
     }
 
@@ -104,6 +116,7 @@ final class StreamShard {
                 shard.neededSlot = previous.firstEditSlot.orElseThrow();
                 shard.endSlot = previous.endSlot;
                 shard.changeCount = previous.changeCount;
+                shard.setArchives(previous.listArchives(0), previous.archivedEndSlot);
                 shard.sections.discardSections(previous.endSlot);
             }
             shards.put(id, shard);
@@ -131,6 +144,8 @@ final class StreamShard {
         }
         if (!needsSlots()) {
             neededSlot = slot;
+        } else if (archivedEndSlot >= endSlot) {
+            archivedEndSlot = Math.max(archivedEndSlot, slot);
         }
         endSlot = slot + 1;
         changeCount += LogContinuity.isChange(entry) ? 1 : 0;
@@ -222,6 +237,35 @@ final class StreamShard {
         return neededSlot < endSlot;
     }
 
+    /** Returns the first slot that the shard keeps from being trimmed, if it {@link #pinsSlots}. */
+    long getFirstPinnedSlot() {
+        return Math.max(neededSlot, archivedEndSlot);
+    }
+
+    boolean pinsSlots() {
+        return getFirstPinnedSlot() < endSlot;
+    }
+
+    /** Returns whether only {@link #listArchives} can supply the shard's sections from {@code slot} on. */
+    boolean isArchived(long slot) {
+        return slot < archivedEndSlot;
+    }
+
+    /** Returns the archives that may hold unflushed sections from {@code startSlot} on. */
+    List<SectionArchive> listArchives(long startSlot) {
+        return archives.isEmpty()
+                ? archives
+                : archives.stream()
+                        .filter(archive -> needsSlots() && archive.getEndSlot() > Math.max(neededSlot, startSlot))
+                        .toList();
+    }
+
+    /** @param newArchives have all of the shard's unflushed sections below {@code newEndSlot} */
+    void setArchives(List<SectionArchive> newArchives, long newEndSlot) {
+        archives = newArchives;
+        archivedEndSlot = newEndSlot;
+    }
+
     /** Like {@link SectionBuffer#findMissingSlot}. The slots after the shard's last one may be trimmed, and hold nothing. */
     long findMissingSlot(long startSlot) {
         long missingSlot = sections.findMissingSlot(startSlot);
@@ -251,6 +295,9 @@ final class StreamShard {
         StreamShardState.Builder state = StreamShardState.newBuilder();
         firstEditSlot.ifPresent(state::setFirstEditSlot);
         tombstoneHoldSlot.ifPresent(state::setTombstoneHoldSlot);
+        if (needsSlots() && isArchived(neededSlot)) {
+            state.addAllArchives(listArchives(0)).setArchivedEndSlot(archivedEndSlot);
+        }
         return state.setShard(id)
                 .setGeneration(generation)
                 .setAttachment(attachment)

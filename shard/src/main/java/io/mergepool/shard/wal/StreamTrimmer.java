@@ -18,12 +18,15 @@ final class StreamTrimmer {
     private static final double IDLE_DURATION = 1;
 
     private static final long TRIM_INTERVAL_BYTES = 32L << 20;
+    private static final int MAX_SEGMENT_COUNT = 1024;
 
     private final LeaderTerm term;
     private final Map<ShardId, StreamShard> shards;
     private final SlotPipeline pipeline;
     private final StreamAdmission admission;
     private final LeaderCatalog catalog;
+    private final ArchiveStore archives;
+    private final SectionArchiver archiver;
     private long lastTrimNanos;
     private long lastTrimStoredBytes;
     private long nextSweepNanos;
@@ -35,7 +38,10 @@ final class StreamTrimmer {
             Map<ShardId, StreamShard> shards,
             SlotPipeline pipeline,
             StreamAdmission admission,
-            LeaderCatalog catalog) {
+            LeaderCatalog catalog,
+            ArchiveStore archives) {
+        this.archives = archives;
+        this.archiver = new SectionArchiver(term, shards, pipeline, archives);
         this.term = term;
         this.shards = shards;
         this.pipeline = pipeline;
@@ -61,6 +67,8 @@ final class StreamTrimmer {
         lastTrimNanos = term.loop.getNanoTime();
         lastTrimStoredBytes = pipeline.getStoredBytes();
         shards.values().forEach(this::checkSilentShard);
+        archiver.startPass();
+        archives.deleteUnusedObjects(pipeline);
         pipeline.checkpointIfFlushed();
         catalog.writePartIfDue();
         isDeleting = true;
@@ -102,12 +110,17 @@ final class StreamTrimmer {
         List<String> keys = LongStream.range(stream.record().getStartSlot(), startSlot)
                 .mapToObj(stream::getObjectKeys)
                 .flatMap(List::stream)
+                .filter(key -> !archives.hasKey(key))
                 .toList();
-        if (keys.isEmpty()) {
+        if (startSlot <= stream.record().getStartSlot()) {
             return CompletableFuture.completedFuture(null);
         }
+        // The position of a shard with archives may name the history of a trimmed slot.
+        long flushedEndSlot = pipeline.getFlushedEndSlot();
         CompletableFuture<Void> edit = term.editRecord(record -> {
-            while (record.getSegmentsCount() > 1 && record.getSegments(1).getFirstSlot() <= startSlot) {
+            while (record.getSegmentsCount() > 1
+                    && record.getSegments(1).getFirstSlot()
+                            <= (record.getSegmentsCount() > MAX_SEGMENT_COUNT ? startSlot : flushedEndSlot)) {
                 record.removeSegments(0);
             }
             return setCommittedEndSlot(record).setStartSlot(startSlot);
@@ -126,6 +139,7 @@ final class StreamTrimmer {
                 + term.host.configuration.sweepInterval().toNanos();
         StoredStream stream = term.getStream();
         term.handleResult(catalog.sweepParts(), _ -> {});
+        term.handleResult(archives.listObjects(), _ -> {});
         return StoredStream.listObjects(term.store, stream.prefix()).thenCompose(objects -> {
             Set<String> unfencedKeys = stream.findUnfencedKeys(objects, term.number);
             return term.store.delete(objects.stream()
@@ -135,6 +149,7 @@ final class StreamTrimmer {
                                     || SafetyRule.FENCES_ARE_NEVER_DELETED.isRemoved())
                     .map(ObjectSummary::key)
                     .filter(key -> StoredStream.parseTerm(key) <= term.number && !stream.containsObjectKey(key))
+                    .filter(key -> !archives.hasKey(key))
                     .toList());
         });
     }
