@@ -1,6 +1,6 @@
 # A statement's timeout ended another open portal
 
-**Found by:** an independent model tester, by reading.
+**Found by:** an independent model tester by reading, and another on real processes (`timeout_ends_other_open_cursor`).
 
 **How it showed:** After `ROLLBACK TO` a savepoint, a result that was opened before it failed with 58000 if a statement had timed out in between.
 

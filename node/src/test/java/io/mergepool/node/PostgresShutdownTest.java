@@ -1,6 +1,7 @@
 package io.mergepool.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.testsupport.SlowTest;
 import java.nio.file.Path;
@@ -50,6 +51,40 @@ class PostgresShutdownTest {
             }
             assertThat(group.connect(survivor, token).queryRows("SELECT count(*) FROM t"))
                     .containsExactly(List.of(acknowledgedCount));
+        }
+    }
+
+    @Test
+    void commitsOpenTransactionAndStartsNoOther(@TempDir Path directory) throws Exception {
+        try (TestGroup group = new TestGroup(directory);
+                ExecutorService threads = Executors.newCachedThreadPool()) {
+            StorageNode survivor = group.startNode("a");
+            StorageNode node = group.startNode("b");
+            String token = group.createTenant("shop");
+            String uri =
+                    "jdbc:postgresql://127.0.0.1:%d/mergepool?preferQueryMode=simple".formatted(node.getPostgresPort());
+            try (Connection connection = DriverManager.getConnection(uri, "user", token);
+                    Connection idleConnection = DriverManager.getConnection(uri, "user", token);
+                    Statement statement = connection.createStatement()) {
+                statement.execute("CREATE TABLE t (k INT PRIMARY KEY)");
+                statement.execute("BEGIN; INSERT INTO t VALUES (1)");
+                Future<?> stop = threads.submit(() -> {
+                    node.stopGracefully(Duration.ofMinutes(1));
+                    return null;
+                });
+                while (idleConnection.isValid(0)) {
+                    Thread.sleep(10);
+                }
+
+                // The driver sends both requests at once.
+                statement.addBatch("COMMIT");
+                statement.addBatch("BEGIN");
+
+                assertThatThrownBy(statement::executeBatch).isInstanceOf(SQLException.class);
+                stop.get();
+            }
+            assertThat(group.connect(survivor, token).queryRows("SELECT k FROM t"))
+                    .hasSize(1);
         }
     }
 

@@ -25,10 +25,21 @@ final class ConnectionRegistry {
     private final Map<PostgresConnection, Admission> admissions = new HashMap<>();
     private final Map<Long, PostgresConnection> connectionsByKey = new HashMap<>();
 
+    private volatile boolean isDraining;
+
     private record Admission(String tenantName, long cancellationKey) {}
 
     ConnectionRegistry(int maxConnectionCount) {
         this.maxConnectionCount = maxConnectionCount;
+    }
+
+    void startDraining() {
+        isDraining = true;
+    }
+
+    /** Returns whether a connection must close as soon as it is idle. */
+    boolean isDraining() {
+        return isDraining;
     }
 
     synchronized void addConnection(PostgresConnection connection) {

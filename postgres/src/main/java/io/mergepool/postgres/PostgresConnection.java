@@ -248,6 +248,12 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter {
                 if (!isClosing) {
                     task.action().run();
                 }
+                // The next transaction of a busy client would start before any poll, until the grace period ends inside
+                // one.
+                PostgresSession currentSession = session;
+                if (registry.isDraining() && currentSession != null && currentSession.isIdle()) {
+                    closeForShutdown();
+                }
                 if (task.reservedBytes() > 0) {
                     requireNonNull(connectionMemory).releaseBytes(task.reservedBytes());
                 }
@@ -343,10 +349,13 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter {
     void closeIfIdle() {
         channel.eventLoop().execute(() -> {
             if (isIdle()) {
-                closeWithError(
-                        SqlState.ADMIN_SHUTDOWN.createError("The storage node is stopping; connect to another one"));
+                closeForShutdown();
             }
         });
+    }
+
+    private void closeForShutdown() {
+        closeWithError(SqlState.ADMIN_SHUTDOWN.createError("The storage node is stopping; connect to another one"));
     }
 
     /** The error follows the current message's response, because a commit that is in flight may still succeed. */

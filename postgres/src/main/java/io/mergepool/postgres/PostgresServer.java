@@ -60,6 +60,7 @@ public final class PostgresServer {
 
     /** Stops listening, and closes the connections that are outside a request and a transaction. Returns whether none is left. */
     public boolean drainConnections() {
+        registry.startDraining();
         if (listener != null) {
             listener.close().awaitUninterruptibly();
         }
