@@ -1,6 +1,6 @@
 # An equality join of two decimal types compared all pairs of rows
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_sql/decimal_equality_join_is_quadratic`).
 
 **How it showed:** A join of `NUMERIC` with `NUMERIC(38, 0)` on 200,000 rows exceeded the timeout of 60 s.
 

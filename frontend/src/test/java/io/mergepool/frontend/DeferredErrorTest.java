@@ -11,6 +11,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.arrow.flight.FlightRuntimeException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -117,6 +118,63 @@ class DeferredErrorTest {
                 HAVING CASE WHEN id < 3 THEN total ELSE 0 END + CASE WHEN id > 1 THEN total ELSE 0 END IN (14, 12, 3) ORDER BY 1""";
 
         assertThat(server.queryText(sql)).isEqualTo("3;6;14");
+    }
+
+    private static String repeatNumbered(String format, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> format.formatted(index + 1, index))
+                .collect(Collectors.joining(" "));
+    }
+
+    /** Each step has an expression that can fail, and its error query reads the earlier steps. */
+    static Stream<String> listLongSubqueries() {
+        return Stream.of(
+                        "LEFT JOIN inners t%1$d ON t%1$d.id = t0.id AND t%1$d.k * t0.v > 0",
+                        "LEFT JOIN inners t%1$d ON t%1$d.id = t%2$d.id AND t%1$d.k * t%2$d.v > 0",
+                        "LEFT JOIN inners t%1$d ON t%1$d.id + 1 = t%2$d.id + 1 AND t%1$d.k <= t%2$d.v")
+                .map(join ->
+                        "(SELECT count(t24.v) FROM inners t0 %s WHERE t0.k = c.k)".formatted(repeatNumbered(join, 24)));
+    }
+
+    static Stream<String> listDeepSubqueries() {
+        String prefix = "(SELECT count(*) FROM inners t0 WHERE t0.k = c.k ";
+        return Stream.concat(
+                Stream.of(prefix
+                        + repeatNumbered(
+                                "AND EXISTS (SELECT 1 FROM inners u WHERE u.k = t0.k AND u.v * t0.id > -%d)", 24)
+                        + ")"),
+                Stream.of(
+                                "AND id IN (SELECT id + 0 * k FROM inners t%d WHERE k > 0",
+                                "AND v NOT IN (SELECT v + 1 FROM inners t%d WHERE v > 0",
+                                "AND EXISTS (SELECT 1 FROM inners t%1$d WHERE t%1$d.k = t%2$d.k AND t%1$d.v * t%2$d.id > 0")
+                        .map(level -> prefix + repeatNumbered(level, 30) + ")".repeat(31)));
+    }
+
+    @ParameterizedTest(name = "[{index}]")
+    @MethodSource({"listLongSubqueries", "listDeepSubqueries"})
+    void largeSubqueryHasSameResultInBranch(String subquery) throws Exception {
+        assertThat(server.queryText("SELECT coalesce(nullif(v, v), %s) FROM outers c ORDER BY id".formatted(subquery)))
+                .isEqualTo(server.queryText("SELECT %s FROM outers c ORDER BY id".formatted(subquery)));
+    }
+
+    /** Each query is evaluated again for the domain of the next one's subquery. */
+    @Test
+    void chainOfCorrelatedQueriesHasLinearPlan() throws Exception {
+        String queries = repeatNumbered(
+                ", q%d AS (SELECT id, (SELECT max(u.id) FROM inners u WHERE u.id <= q.v) AS v FROM q%d q)", 24);
+        String sql = "WITH q0 AS (SELECT id, v FROM outers) %s SELECT v FROM q24 ORDER BY id".formatted(queries);
+
+        assertThat(server.queryText(sql)).isEqualTo("null;2;null;1");
+        assertThat(server.queryRows("EXPLAIN " + sql)).hasSizeLessThan(24 * 50);
+    }
+
+    /** Each level reads the next twice, for the matches and for the NULLs. */
+    @Test
+    void nestedNullableInHasLinearPlan() throws Exception {
+        String sql = "SELECT " + "NULL IN (SELECT ".repeat(40) + "TRUE" + ")".repeat(40);
+
+        assertThat(server.queryText(sql)).isEqualTo("null");
+        assertThat(server.queryRows("EXPLAIN " + sql)).hasSizeLessThan(40 * 50);
     }
 
     static IntStream listSeeds() {

@@ -228,8 +228,6 @@ class LimitsTest {
                 Arguments.of(
                         "SELECT " + "replace(".repeat(30) + "'a'" + ", 'a', 'aaaaaaaa')".repeat(30),
                         "A computed string"),
-                Arguments.of(
-                        "SELECT " + "NULL IN (SELECT ".repeat(40) + "TRUE" + ")".repeat(40), "expands to more than"),
                 Arguments.of("SELECT 1" + ", (SELECT max(1))".repeat(900), "limit of 256 tables and subqueries"),
                 Arguments.of(
                         "SELECT 1" + ", EXISTS (SELECT 1)".repeat(900),

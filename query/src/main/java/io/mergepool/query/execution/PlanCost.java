@@ -17,15 +17,11 @@ record PlanCost(long nodeCount, boolean computesText) {
     static PlanCost measurePlan(PlanNode plan) {
         long nodeCount = 0;
         boolean computesText = false;
-        for (Expression expression : listExpressions(plan)) {
-            nodeCount += Expressions.measureSize(expression);
-            computesText |= TextVolume.hasTextCall(expression);
-        }
-
-        for (PlanNode input : plan.getInputs()) {
-            PlanCost cost = measurePlan(input);
-            nodeCount += cost.nodeCount;
-            computesText |= cost.computesText;
+        for (PlanNode node : plan.listNodes()) {
+            for (Expression expression : listExpressions(node)) {
+                nodeCount += Expressions.measureSize(expression);
+                computesText |= TextVolume.hasTextCall(expression);
+            }
         }
         return new PlanCost(nodeCount, computesText);
     }

@@ -15,7 +15,9 @@ import io.mergepool.query.value.SqlValues;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -27,14 +29,18 @@ final class PlanDecoder {
     /** @param getTable returns a table by its id */
     static PlanNode decodePlan(PlanMessage message, LongFunction<TableDefinition> getTable) {
         Deque<PlanNode> inputs = new ArrayDeque<>();
+        Map<Integer, PlanNode> nodesBySharedId = new HashMap<>();
         for (PlanMessage.Node node : message.getNodesList()) {
-            inputs.push(decodeNode(node, inputs, getTable));
+            inputs.push(decodeNode(node, inputs, nodesBySharedId, getTable));
         }
         return inputs.element();
     }
 
     private static PlanNode decodeNode(
-            PlanMessage.Node node, Deque<PlanNode> inputs, LongFunction<TableDefinition> getTable) {
+            PlanMessage.Node node,
+            Deque<PlanNode> inputs,
+            Map<Integer, PlanNode> nodesBySharedId,
+            LongFunction<TableDefinition> getTable) {
         return switch (node.getOperationCase()) {
             case SCAN -> decodeScan(node.getScan(), getTable);
             case VALUES ->
@@ -68,7 +74,9 @@ final class PlanDecoder {
                         node.getLimit().getOffset(),
                         node.getLimit().getRowLimit());
             case UNION_INPUT_COUNT -> new PlanNode.UnionAll(popInputs(inputs, node.getUnionInputCount()));
-            case SHARED_ID -> new PlanNode.Shared(node.getSharedId(), inputs.pop());
+            case SHARED_ID ->
+                nodesBySharedId.computeIfAbsent(
+                        node.getSharedId(), sharedId -> new PlanNode.Shared(sharedId, inputs.pop()));
             case OPERATION_NOT_SET ->
                 throw new IllegalArgumentException("The plan has a node with an unknown operation");
         };

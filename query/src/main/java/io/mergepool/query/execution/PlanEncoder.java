@@ -18,12 +18,11 @@ final class PlanEncoder {
 
     static PlanMessage encodePlan(PlanNode root) {
         PlanMessage.Builder message = PlanMessage.newBuilder();
-        addNodes(root, message);
+        root.listNodes().forEach(node -> addNode(node, message));
         return message.build();
     }
 
-    private static void addNodes(PlanNode node, PlanMessage.Builder target) {
-        node.getInputs().forEach(input -> addNodes(input, target));
+    private static void addNode(PlanNode node, PlanMessage.Builder target) {
         PlanMessage.Node.Builder message = PlanMessage.Node.newBuilder();
         target.addNodes(
                 switch (node) {

@@ -95,7 +95,8 @@ final class PlanExecutor {
     private static boolean canFilterFalsifyRows(PlanNode node) {
         return node instanceof PlanNode.Aggregate
                 || (node instanceof PlanNode.Join join && join.kind() != JoinKind.INNER && join.kind() != JoinKind.SEMI)
-                || Iterables.any(node.getInputs(), PlanExecutor::canFilterFalsifyRows);
+                || (!(node instanceof PlanNode.Shared)
+                        && Iterables.any(node.getInputs(), PlanExecutor::canFilterFalsifyRows));
     }
 
     /** Like {@link #executeNode}, for the input of a join, aggregation or sort. */

@@ -78,7 +78,7 @@ final class ScanPlans {
     }
 
     static boolean hasJoin(PlanNode plan) {
-        return plan instanceof PlanNode.Join || Iterables.any(plan.getInputs(), ScanPlans::hasJoin);
+        return Iterables.any(plan.listNodes(), PlanNode.Join.class::isInstance);
     }
 
     /** Returns whether {@code plan} is a lookup of a few keys or the first few rows of one table. */
@@ -124,11 +124,11 @@ final class ScanPlans {
     }
 
     private void addShards(
-            PlanNode node,
+            PlanNode root,
             QueryCluster cluster,
             Set<ShardId> assignedShards,
             Map<QueryNode, List<ShardId>> shardsByNode) {
-        if (node instanceof PlanNode.Scan scan) {
+        for (PlanNode.Scan scan : root.listScans()) {
             IntFunction<QueryNode> owners = cluster.getOwners(scan.table());
             for (int shardIndex : getPlan(scan).selectShards(scan.table().shardCount())) {
                 ShardId shard = ShardId.newBuilder()
@@ -142,6 +142,5 @@ final class ScanPlans {
                 }
             }
         }
-        node.getInputs().forEach(input -> addShards(input, cluster, assignedShards, shardsByNode));
     }
 }

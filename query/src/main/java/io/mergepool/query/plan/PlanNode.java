@@ -3,7 +3,10 @@ package io.mergepool.query.plan;
 import io.mergepool.format.ColumnType;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.expression.Expression;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,11 +16,24 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface PlanNode {
     default List<Scan> listScans() {
-        return this instanceof Scan scan
-                ? List.of(scan)
-                : getInputs().stream()
-                        .flatMap(input -> input.listScans().stream())
-                        .toList();
+        return listNodes().stream()
+                .filter(Scan.class::isInstance)
+                .map(Scan.class::cast)
+                .toList();
+    }
+
+    /** Returns the plan's nodes, each after its inputs. Only the first occurrence of a shared subplan has its input listed. */
+    default List<PlanNode> listNodes() {
+        List<PlanNode> nodes = new ArrayList<>();
+        collectNodes(nodes, new HashSet<>());
+        return nodes;
+    }
+
+    private void collectNodes(List<PlanNode> nodes, Set<Integer> sharedIds) {
+        if (!(this instanceof Shared shared) || sharedIds.add(shared.sharedId())) {
+            getInputs().forEach(input -> input.collectNodes(nodes, sharedIds));
+        }
+        nodes.add(this);
     }
 
     long NO_LIMIT = Long.MAX_VALUE;
@@ -67,8 +83,15 @@ public sealed interface PlanNode {
     /** The rows of all {@code inputs}, which have equal column types. */
     record UnionAll(List<PlanNode> inputs) implements PlanNode {}
 
-    /** All nodes of a plan with one {@code sharedId} have equivalent inputs and return the rows of one evaluation. */
-    record Shared(int sharedId, PlanNode input) implements PlanNode {}
+    /**
+     * All nodes of a plan with one {@code sharedId} have the same input and return the rows of one evaluation. As a tree, a plan
+     * with nested ones is exponentially large, so traverse it with {@link #listNodes}.
+     */
+    record Shared(int sharedId, PlanNode input, List<ColumnType> types) implements PlanNode {
+        public Shared(int sharedId, PlanNode input) {
+            this(sharedId, input, input.getColumnTypes());
+        }
+    }
 
     default List<PlanNode> getInputs() {
         return switch (this) {
@@ -106,8 +129,8 @@ public sealed interface PlanNode {
             case Window window ->
                 appendTypes(
                         window.input().getColumnTypes(), window.calls().stream().map(WindowCall::type));
-            case Filter _, Sort _, Limit _, UnionAll _, Shared _ ->
-                getInputs().getFirst().getColumnTypes();
+            case Shared shared -> shared.types();
+            case Filter _, Sort _, Limit _, UnionAll _ -> getInputs().getFirst().getColumnTypes();
         };
     }
 

@@ -26,6 +26,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,7 +44,7 @@ final class BindContext {
 
     final ParsedStatement statement;
     final Catalog catalog;
-    final ColumnAllocator allocator = new ColumnAllocator();
+    final ColumnAllocator allocator = new ColumnAllocator(this::countNodes);
     final Coercions coercions = new Coercions(allocator);
     final Subqueries subqueries = new Subqueries(allocator);
     final ErrorDeferrer errorDeferrer = new ErrorDeferrer(allocator);
@@ -192,15 +193,22 @@ final class BindContext {
     PlanNode createPlan(Relation relation, List<Expression> outputs) {
         PlanNode plan =
                 Optimizer.createPlan(errorDeferrer.redirectSharedSubplans(relation), outputs, catalog::getStatistics);
-        checkDepth(plan, 1);
+        if (measureDepth(plan, new IdentityHashMap<>()) > MAX_PLAN_DEPTH) {
+            throw createPlanDepthError();
+        }
         return plan;
     }
 
-    private static void checkDepth(PlanNode plan, int planDepth) {
-        if (planDepth > MAX_PLAN_DEPTH) {
-            throw createPlanDepthError();
+    private static int measureDepth(PlanNode plan, IdentityHashMap<PlanNode, Integer> depthsByNode) {
+        Integer planDepth = depthsByNode.get(plan);
+        if (planDepth == null) {
+            planDepth = 1;
+            for (PlanNode input : plan.getInputs()) {
+                planDepth = Math.max(planDepth, 1 + measureDepth(input, depthsByNode));
+            }
+            depthsByNode.put(plan, planDepth);
         }
-        plan.getInputs().forEach(input -> checkDepth(input, planDepth + 1));
+        return planDepth;
     }
 
     static MergepoolException createPlanDepthError() {

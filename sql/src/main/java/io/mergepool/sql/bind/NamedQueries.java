@@ -89,8 +89,7 @@ final class NamedQueries {
     }
 
     private static boolean hasAggregate(Relation relation) {
-        List<Relation> inputs = relation.getInputs();
-        return relation instanceof Relation.Aggregate
-                || (!inputs.isEmpty() && inputs.stream().allMatch(NamedQueries::hasAggregate));
+        return Relations.listNodes(relation, node -> !(node instanceof Relation.Aggregate)).stream()
+                .noneMatch(node -> node.getInputs().isEmpty());
     }
 }

@@ -20,11 +20,12 @@ final class UsedColumns {
 
     /** Adds the columns that {@code plan} reads from the target table. */
     void addScannedColumns(PlanNode plan) {
-        if (plan instanceof PlanNode.Scan scan && scan.table().tableId() == table.tableId()) {
-            scan.columnIndexes().forEach(this::addColumn);
-            Expressions.collectColumns(scan.filter(), columnIndexes);
+        for (PlanNode.Scan scan : plan.listScans()) {
+            if (scan.table().tableId() == table.tableId()) {
+                scan.columnIndexes().forEach(this::addColumn);
+                Expressions.collectColumns(scan.filter(), columnIndexes);
+            }
         }
-        plan.getInputs().forEach(this::addScannedColumns);
     }
 
     /** Returns the target table with hidden names for the other columns. */

@@ -76,6 +76,11 @@ final class DeferredFilter {
         return conjuncts;
     }
 
+    /** Returns the error of the conditions for a row that satisfies {@link #getConjuncts}. */
+    Expression getRowError() {
+        return ErrorCalls.combineErrors(rowErrors);
+    }
+
     DeferredRelation createResult() {
         DeferredRelation product = DeferredRelation.createProduct(inputs);
         DeferredRelation result = product.withRelation(Relations.addFilter(product.relation(), conjuncts))
@@ -83,7 +88,7 @@ final class DeferredFilter {
                         .distinct()
                         .map(this::createErrorQuery)
                         .toList());
-        Expression error = ErrorCalls.combineErrors(rowErrors);
+        Expression error = getRowError();
         if (Calls.isNull(error)) {
             return result;
         }

@@ -10,10 +10,10 @@ import io.mergepool.query.plan.JoinKind;
 import io.mergepool.query.plan.SortKey;
 import io.mergepool.query.plan.WindowCall;
 import io.mergepool.query.plan.WindowCall.FrameBound;
+import io.mergepool.sql.optimize.DeferredRelation.ErrorQuery;
 import io.mergepool.sql.relation.Calls;
 import io.mergepool.sql.relation.ColumnAllocator;
 import io.mergepool.sql.relation.ErrorCalls;
-import io.mergepool.sql.relation.PlanningTimer;
 import io.mergepool.sql.relation.Relation;
 import io.mergepool.sql.relation.Relations;
 import java.util.ArrayList;
@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +45,6 @@ public final class ErrorDeferrer {
         if (!canFail(relation)) {
             return DeferredRelation.createWithoutErrors(relation);
         }
-        PlanningTimer.checkActive();
         return switch (relation) {
             case Relation.Scan _, Relation.Rows _ -> DeferredRelation.createWithoutErrors(relation);
             case Relation.Filter _ -> deferFilter(relation);
@@ -59,19 +59,29 @@ public final class ErrorDeferrer {
     }
 
     private static boolean canFail(Relation relation) {
-        return Relations.getExpressions(relation).stream().anyMatch(Expressions::canFail)
-                || relation.getInputs().stream().anyMatch(ErrorDeferrer::canFail);
+        return Relations.listNodes(relation, _ -> true).stream()
+                .flatMap(node -> Relations.getExpressions(node).stream())
+                .anyMatch(Expressions::canFail);
     }
 
     /** Makes the other occurrences of each deferred shared subplan read that one, and raise its errors. */
     public Relation redirectSharedSubplans(Relation relation) {
-        if (resultsBySharedId.isEmpty()) {
-            return relation;
+        return resultsBySharedId.isEmpty() ? relation : redirectSharedSubplans(relation, new HashMap<>());
+    }
+
+    private Relation redirectSharedSubplans(Relation relation, Map<Integer, Relation> redirectedBySharedId) {
+        UnaryOperator<Relation> redirect = input -> redirectSharedSubplans(input, redirectedBySharedId);
+        if (!(relation instanceof Relation.Shared shared)) {
+            return Relations.mapInputs(relation, redirect);
         }
-        DeferredRelation deferred =
-                relation instanceof Relation.Shared shared ? resultsBySharedId.get(shared.sharedId()) : null;
+        DeferredRelation deferred = resultsBySharedId.get(shared.sharedId());
         if (deferred == null) {
-            return Relations.mapInputs(relation, this::redirectSharedSubplans);
+            Relation redirected = redirectedBySharedId.get(shared.sharedId());
+            if (redirected == null) {
+                redirected = Relations.mapInputs(shared, redirect);
+                redirectedBySharedId.put(shared.sharedId(), redirected);
+            }
+            return redirected;
         }
         List<ColumnReference> columns = relation.getColumns();
         List<ColumnReference> values = allocator.createColumns(columns);
@@ -142,27 +152,54 @@ public final class ErrorDeferrer {
         DeferredRelation repeatable = new DeferredRelation(
                 allocator.makeRepeatable(right.relation()), right.valueErrors(), right.rowError(), List.of());
         DeferredFilter filter = new DeferredFilter(List.of(repeatable), checked, allocator);
+        if (join.kind() == JoinKind.LEFT) {
+            return deferLeftJoin(left, repeatable, filter, join.right().getColumns())
+                    .addErrorQueries(right.errorQueries());
+        }
         DeferredRelation matches = filter.createResult();
         ColumnReference error = allocator.createColumn(ColumnType.VARCHAR);
-        ColumnReference mark = join.kind() == JoinKind.LEFT
-                ? null
-                : Objects.requireNonNullElseGet(join.mark(), () -> allocator.createColumn(ColumnType.BOOLEAN));
+        ColumnReference mark =
+                Objects.requireNonNullElseGet(join.mark(), () -> allocator.createColumn(ColumnType.BOOLEAN));
         DeferredRelation result = joinInputs(
-                        mark == null ? JoinKind.LEFT : JoinKind.MARK,
+                        JoinKind.MARK,
                         left.joinErrorQueries(
                                 matches.addErrorQuery(matches.rowError(), allocator)
                                         .errorQueries(),
                                 error,
                                 allocator),
-                        right.withRelation(repeatable.relation()).withRowError(Expression.NO_ERROR),
+                        right.withRelation(repeatable.relation()),
                         filter.getConjuncts(),
                         mark)
-                .addValueError(mark == null ? join.right().getColumns() : List.of(mark), error);
-        if (mark == null || join.kind() == JoinKind.MARK) {
-            return mark == null ? result.addRowError(error) : result;
+                .addValueError(List.of(mark), error);
+        if (join.kind() == JoinKind.MARK) {
+            return result;
         }
         Expression isRetained = join.kind() == JoinKind.SEMI ? mark : Calls.createPredicate(ScalarFunction.NOT, mark);
         return new DeferredFilter(List.of(result), List.of(isRetained), allocator).createResult();
+    }
+
+    /** A match with an error also stands for the unmatched left row, so its {@code rightColumns} are unknown. */
+    private DeferredRelation deferLeftJoin(
+            DeferredRelation left, DeferredRelation right, DeferredFilter filter, List<ColumnReference> rightColumns) {
+        List<ErrorQuery> keyQueries = filter.createResult().errorQueries();
+        ColumnReference keyError = allocator.createColumn(ColumnType.VARCHAR);
+        ColumnReference isMatched = allocator.createColumn(ColumnType.BOOLEAN);
+        ColumnReference error = allocator.createColumn(ColumnType.VARCHAR);
+        Expression matchError = Calls.createCall(
+                ScalarFunction.CASE,
+                ColumnType.VARCHAR,
+                isMatched,
+                ErrorCalls.combineErrors(right.rowError(), filter.getRowError()),
+                Expression.NO_ERROR);
+        return joinInputs(
+                        JoinKind.LEFT,
+                        keyQueries.isEmpty() ? left : left.joinErrorQueries(keyQueries, keyError, allocator),
+                        right.addColumn(Expression.TRUE, isMatched).withRowError(Expression.NO_ERROR),
+                        filter.getConjuncts(),
+                        null)
+                .addColumn(keyQueries.isEmpty() ? matchError : ErrorCalls.combineErrors(keyError, matchError), error)
+                .addValueError(rightColumns, error)
+                .addRowError(error);
     }
 
     private DeferredRelation deferFullJoin(DeferredRelation left, DeferredRelation right, List<Expression> conditions) {

@@ -12,6 +12,7 @@ import io.mergepool.query.plan.SortKey;
 import io.mergepool.query.plan.WindowCall;
 import io.mergepool.query.plan.WindowCall.FrameBound;
 import io.mergepool.sql.relation.Calls;
+import io.mergepool.sql.relation.PlanningTimer;
 import io.mergepool.sql.relation.Relation;
 import io.mergepool.sql.relation.Relations;
 import java.util.ArrayList;
@@ -29,6 +30,9 @@ final class PlanEmitter {
 
     /** The columns that any occurrence of a shared subplan has required so far. */
     private final Map<Integer, Set<ColumnReference>> columnsBySharedId = new HashMap<>();
+
+    /** The shared subplans that the current pass has emitted. */
+    private final Map<Integer, Emitted> resultsBySharedId = new HashMap<>();
 
     private boolean hasNewSharedColumn;
 
@@ -129,6 +133,7 @@ final class PlanEmitter {
         PlanNode plan;
         do {
             hasNewSharedColumn = false;
+            resultsBySharedId.clear();
             plan = emitOutputs(relation, outputs, true);
         } while (hasNewSharedColumn);
         return plan;
@@ -141,6 +146,7 @@ final class PlanEmitter {
 
     /** Returns a plan with at least those columns of {@code relation} that are in {@code requiredIds}. */
     private Emitted emitRelation(Relation relation, BitSet requiredIds, boolean isOrderUsed) {
+        PlanningTimer.checkActive();
         return switch (relation) {
             case Relation.Scan scan -> emitScan(scan, Expression.TRUE, requiredIds);
             case Relation.Rows rows -> {
@@ -187,16 +193,23 @@ final class PlanEmitter {
                         inputs.size() == 1 ? inputs.getFirst() : new PlanNode.UnionAll(inputs),
                         retainRequired(union.columns(), union.columns(), requiredIds));
             }
-            case Relation.Shared shared -> {
-                Set<ColumnReference> sharedColumns =
-                        columnsBySharedId.computeIfAbsent(shared.sharedId(), _ -> new LinkedHashSet<>());
-                hasNewSharedColumn |=
-                        sharedColumns.addAll(retainRequired(shared.columns(), shared.columns(), requiredIds));
-                List<ColumnReference> columns = List.copyOf(sharedColumns);
-                yield new Emitted(
-                        new PlanNode.Shared(shared.sharedId(), emitOutputs(shared.input(), columns, true)), columns);
-            }
+            case Relation.Shared shared -> emitShared(shared, requiredIds);
         };
+    }
+
+    private Emitted emitShared(Relation.Shared shared, BitSet requiredIds) {
+        Set<ColumnReference> sharedColumns =
+                columnsBySharedId.computeIfAbsent(shared.sharedId(), _ -> new LinkedHashSet<>());
+        boolean hasNewColumn = sharedColumns.addAll(retainRequired(shared.columns(), shared.columns(), requiredIds));
+        hasNewSharedColumn |= hasNewColumn;
+        Emitted result = resultsBySharedId.get(shared.sharedId());
+        if (result == null || hasNewColumn) {
+            List<ColumnReference> columns = List.copyOf(sharedColumns);
+            result = new Emitted(
+                    new PlanNode.Shared(shared.sharedId(), emitOutputs(shared.input(), columns, true)), columns);
+            resultsBySharedId.put(shared.sharedId(), result);
+        }
+        return result;
     }
 
     /** Like {@link #emitRelation}, with no other column, for an operator that buffers its input. */

@@ -9,6 +9,7 @@ import io.mergepool.query.expression.Expressions;
 import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.query.plan.JoinKind;
 import io.mergepool.sql.relation.Calls;
+import io.mergepool.sql.relation.PlanningTimer;
 import io.mergepool.sql.relation.Relation;
 import io.mergepool.sql.relation.Relations;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ final class PredicatePushdown {
     private final CardinalityEstimator estimator;
 
     private final Map<Integer, Integer> useCountsBySharedId = new HashMap<>();
+    private final Map<Integer, Relation> resultsBySharedId = new HashMap<>();
     private final CopyBudget copies = new CopyBudget();
 
     /** Prepares to optimize {@code root} and its subtrees. */
@@ -47,6 +49,7 @@ final class PredicatePushdown {
 
     /** Returns the rows of {@code relation} that satisfy {@code conditions}. */
     Relation pushConditions(Relation relation, List<Expression> conditions) {
+        PlanningTimer.checkActive();
         if (relation instanceof Relation.Filter filter) {
             return pushConditions(filter.input(), Relations.concatenateLists(filter.conjuncts(), conditions));
         }
@@ -101,11 +104,19 @@ final class PredicatePushdown {
                                 remaining,
                                 conjunct -> copies.tryAddSize(
                                         (union.inputs().size() - 1) * Expressions.measureSize(conjunct))));
-            case Relation.Shared shared ->
-                new Relation.Shared(shared.sharedId(), pushConditions(shared.input(), List.of()), shared.columns());
+            case Relation.Shared shared -> optimizeShared(shared);
             case Relation.Join join -> pushIntoJoin(reduceOuterJoin(join, conjuncts), remaining);
         };
         return Relations.addFilter(result, remaining);
+    }
+
+    private Relation optimizeShared(Relation.Shared shared) {
+        Relation result = resultsBySharedId.get(shared.sharedId());
+        if (result == null) {
+            result = Relations.mapInputs(shared, input -> pushConditions(input, List.of()));
+            resultsBySharedId.put(shared.sharedId(), result);
+        }
+        return result;
     }
 
     private static Relation createEmpty(Relation relation) {

@@ -16,8 +16,10 @@ import io.mergepool.query.plan.WindowCall;
 import io.mergepool.query.value.Casts;
 import io.mergepool.query.value.SqlErrors;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a plan as the lines of EXPLAIN. Each operator is followed by its inputs, indented. */
@@ -25,6 +27,10 @@ public final class PlanFormatter {
     private static final int MAX_LINE_LENGTH = 2000;
 
     private final List<String> lines = new ArrayList<>();
+
+    /** A shared subplan's input is listed at its first occurrence. */
+    private final Map<Integer, List<String>> namesBySharedId = new HashMap<>();
+
     private int computedColumnCount;
 
     private PlanFormatter() {}
@@ -37,11 +43,15 @@ public final class PlanFormatter {
 
     /** Returns the names of the node's columns. A computed one is named $1, $2 and so on. */
     private List<String> appendNode(PlanNode node, String indentation) {
+        List<String> sharedNames =
+                node instanceof PlanNode.Shared shared ? namesBySharedId.get(shared.sharedId()) : null;
         int lineIndex = lines.size();
         lines.add("");
-        List<List<String>> inputs = node.getInputs().stream()
-                .map(input -> appendNode(input, indentation + "  "))
-                .toList();
+        List<List<String>> inputs = sharedNames != null
+                ? List.of(sharedNames)
+                : node.getInputs().stream()
+                        .map(input -> appendNode(input, indentation + "  "))
+                        .toList();
         List<String> inputNames = inputs.stream().flatMap(List::stream).toList();
         List<String> names = new ArrayList<>(inputs.isEmpty() ? List.of() : inputs.getFirst());
         String text = switch (node) {
@@ -89,7 +99,10 @@ public final class PlanFormatter {
             case PlanNode.Sort sort -> "Sort " + formatOrder(sort.keys(), inputNames) + formatLimit(sort.rowLimit());
             case PlanNode.Limit limit -> "Limit offset " + limit.offset() + formatLimit(limit.rowLimit());
             case PlanNode.UnionAll _ -> "UnionAll";
-            case PlanNode.Shared shared -> "Shared " + shared.sharedId();
+            case PlanNode.Shared shared -> {
+                namesBySharedId.put(shared.sharedId(), names);
+                yield "Shared " + shared.sharedId();
+            }
         };
         lines.set(lineIndex, Ascii.truncate(indentation + text, MAX_LINE_LENGTH, "..."));
         return names;

@@ -16,13 +16,23 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /** Hands out the identifiers of one statement's columns and shared subplans. */
 public final class ColumnAllocator {
+    /** A larger relation is shared instead of copied, because nested copies would grow exponentially. */
+    private static final int MAX_COPIED_NODE_COUNT = 64;
+
+    private final IntConsumer operatorCounter;
     private final Map<ColumnReference, TimeFrame> framesByColumn = new HashMap<>();
     private int columnCount;
     private int sharedCount;
+
+    /** @param operatorCounter receives the {@link Relations#countOperators} of each shared subplan */
+    public ColumnAllocator(IntConsumer operatorCounter) {
+        this.operatorCounter = operatorCounter;
+    }
 
     public ColumnReference createColumn(ColumnType type) {
         return new ColumnReference(columnCount++, type);
@@ -88,10 +98,14 @@ public final class ColumnAllocator {
 
     /** Returns a relation with the rows of {@code relation}, which are the same in each of its occurrences in a plan. */
     public Relation makeRepeatable(Relation relation) {
-        return Relations.isDeterministic(relation) ? relation : createShared(relation, relation.getColumns());
+        return Relations.isDeterministic(relation)
+                        && Relations.listCopiedNodes(relation).size() <= MAX_COPIED_NODE_COUNT
+                ? relation
+                : createShared(relation, relation.getColumns());
     }
 
     public Relation.Shared createShared(Relation input, List<ColumnReference> columns) {
+        operatorCounter.accept(Relations.countOperators(input));
         return new Relation.Shared(
                 sharedCount++, input, columns.stream().distinct().toList());
     }

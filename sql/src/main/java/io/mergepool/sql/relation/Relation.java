@@ -80,10 +80,21 @@ public sealed interface Relation {
     record Union(List<Relation> inputs, List<List<ColumnReference>> inputColumns, List<ColumnReference> columns)
             implements Relation {}
 
-    /** See {@link PlanNode.Shared}. No condition is pushed into {@code input}. */
-    record Shared(int sharedId, Relation input, List<ColumnReference> columns) implements Relation {}
+    /**
+     * See {@link PlanNode.Shared}. No condition is pushed into {@code input}. A traversal must visit it once for all occurrences.
+     *
+     * @param outerColumns the columns of enclosing queries that {@code input} reads
+     */
+    record Shared(int sharedId, Relation input, List<ColumnReference> columns, List<ColumnReference> outerColumns)
+            implements Relation {
+        public Shared(int sharedId, Relation input, List<ColumnReference> columns) {
+            this(sharedId, input, columns, Relations.findOuterColumns(input));
+        }
+    }
 
+    /** Checks the {@link PlanningTimer}, which therefore ends every traversal. */
     default List<Relation> getInputs() {
+        PlanningTimer.checkActive();
         return switch (this) {
             case Scan _, Rows _ -> List.of();
             case Filter filter -> List.of(filter.input());

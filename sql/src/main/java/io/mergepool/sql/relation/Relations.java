@@ -15,8 +15,10 @@ import io.mergepool.query.plan.WindowCall;
 import io.mergepool.query.plan.WindowCall.FrameBound;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -94,6 +96,10 @@ public final class Relations {
     }
 
     private static void collectOuterColumns(Relation relation, Map<Integer, ColumnReference> columnsById) {
+        if (relation instanceof Relation.Shared shared) {
+            shared.outerColumns().forEach(column -> columnsById.put(column.index(), column));
+            return;
+        }
         List<Expression> expressions = getExpressions(relation);
         BitSet inputIds = new BitSet();
         for (Relation input : relation.getInputs()) {
@@ -111,6 +117,25 @@ public final class Relations {
         }
     }
 
+    /** Returns {@code root} and the nodes below those that satisfy {@code isExpanded}, with each shared subplan's input once. */
+    public static List<Relation> listNodes(Relation root, Predicate<Relation> isExpanded) {
+        List<Relation> nodes = new ArrayList<>(List.of(root));
+        Set<Integer> sharedIds = new HashSet<>();
+        for (int index = 0; index < nodes.size(); index++) {
+            Relation node = nodes.get(index);
+            if (isExpanded.test(node)
+                    && (!(node instanceof Relation.Shared shared) || sharedIds.add(shared.sharedId()))) {
+                nodes.addAll(node.getInputs());
+            }
+        }
+        return nodes;
+    }
+
+    /** Returns the nodes that each occurrence of {@code root} adds to a plan: all but the inputs of shared subplans. */
+    public static List<Relation> listCopiedNodes(Relation root) {
+        return listNodes(root, node -> !(node instanceof Relation.Shared));
+    }
+
     public static List<Expression> getExpressions(Relation relation) {
         return switch (relation) {
             case Relation.Filter filter -> filter.conjuncts();
@@ -122,6 +147,7 @@ public final class Relations {
 
     /** Returns {@code relation} with each input replaced by one that has the same columns. */
     public static Relation mapInputs(Relation relation, UnaryOperator<Relation> mapper) {
+        PlanningTimer.checkActive();
         return switch (relation) {
             case Relation.Scan _, Relation.Rows _ -> relation;
             case Relation.Filter filter -> new Relation.Filter(mapper.apply(filter.input()), filter.conjuncts());
@@ -173,17 +199,15 @@ public final class Relations {
         return inputIds;
     }
 
-    /** Returns the size of the tree, with a repeated subtree each time and 10 expression nodes as one operator. */
+    /** Returns the size of {@link #listCopiedNodes}, with 10 expression nodes as one operator. */
     public static int countOperators(Relation relation) {
-        int operatorCount = 1
-                + getExpressions(relation).stream()
-                                .mapToInt(Expressions::countNodes)
-                                .sum()
-                        / 10;
-        for (Relation input : relation.getInputs()) {
-            operatorCount += countOperators(input);
-        }
-        return operatorCount;
+        return listCopiedNodes(relation).stream()
+                .mapToInt(node -> 1
+                        + getExpressions(node).stream()
+                                        .mapToInt(Expressions::countNodes)
+                                        .sum()
+                                / 10)
+                .sum();
     }
 
     /** Returns whether {@code relation} aggregates without groups, possibly under other column identifiers. */
@@ -212,16 +236,19 @@ public final class Relations {
 
     /** @param isComputedOnce whether a shared subplan has the same identifier in each evaluation of {@code relation} */
     public static boolean isDeterministic(Relation relation, Predicate<Relation.Shared> isComputedOnce) {
-        boolean dependsOnOrder = switch (relation) {
+        return listNodes(relation, node -> !(node instanceof Relation.Shared shared && isComputedOnce.test(shared)))
+                .stream()
+                .noneMatch(Relations::dependsOnOrder);
+    }
+
+    private static boolean dependsOnOrder(Relation node) {
+        return switch (node) {
             case Relation.Order order -> order.dropsRows();
             case Relation.Window _ -> true;
             case Relation.Aggregate aggregate ->
                 aggregate.calls().stream().anyMatch(call -> call.type().kind() == TypeKind.DOUBLE);
             default -> false;
         };
-        return (relation instanceof Relation.Shared shared && isComputedOnce.test(shared))
-                || (!dependsOnOrder
-                        && relation.getInputs().stream().allMatch(input -> isDeterministic(input, isComputedOnce)));
     }
 
     /** Returns false only if {@code expression} is NULL for no row of {@code relation}. */

@@ -5,23 +5,29 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import io.mergepool.query.SqlLimits;
+import io.mergepool.query.StatementTimer;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expressions;
 import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.plan.TableStatistics;
 import io.mergepool.query.scan.ScanPlan;
+import io.mergepool.sql.optimize.Optimizer;
 import io.mergepool.sql.parse.SqlParser;
 import io.mergepool.sql.parse.StatementSyntax;
 import io.mergepool.sql.plan.PlanFormatter;
 import io.mergepool.sql.plan.StatementPlan;
-import io.mergepool.testsupport.ExpectedFailure;
+import io.mergepool.sql.relation.PlanningTimer;
+import io.mergepool.sql.relation.Relation;
+import io.mergepool.sql.relation.Relations;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -213,7 +219,22 @@ class PlanSizeTest {
     }
 
     @Test
-    @ExpectedFailure("Each LEFT JOIN whose condition can fail doubles the plan of a subquery inside coalesce")
+    void timeoutEndsEveryTraversal() {
+        Relation rows = Relation.Rows.SINGLE_ROW;
+        Relation relation = new Relation.Union(List.of(rows, rows), List.of(List.of(), List.of()), List.of());
+        StatementTimer timer = new StatementTimer(Duration.ZERO, () -> false);
+
+        assertThat(List.<Supplier<?>>of(
+                        () -> Relations.findOuterColumns(relation),
+                        () -> Relations.isDeterministic(relation),
+                        () -> Relations.countOperators(relation),
+                        () -> Relations.mapInputs(relation, input -> input),
+                        () -> Optimizer.createPlan(relation, List.of(), CATALOG::getStatistics)))
+                .allSatisfy(traversal -> assertThatThrownBy(() -> PlanningTimer.callWithTimer(timer, traversal))
+                        .hasMessageContaining("exceeded its timeout"));
+    }
+
+    @Test
     void planOfConditionalSubqueryGrowsAtMostQuadratically() {
         assertThat(countPlanLinesOfConditionalSubquery(6))
                 .isLessThanOrEqualTo(4 * countPlanLinesOfConditionalSubquery(3));
