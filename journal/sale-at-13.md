@@ -1,6 +1,6 @@
 # The large sale at multiplier 13
 
-**Result. Multiplier 13 is not confirmed.** 24ca21f0 passed one of three new seeds, and c9f7edbc none. In both failures of 24ca21f0 the [write throttle](write-throttle.md) was limiting.
+**Result. Multiplier 13 is not confirmed.** db5f1bee passed two of three new seeds, 24ca21f0 one, and c9f7edbc none. In both failures of 24ca21f0 the [write throttle](write-throttle.md) was limiting, which db5f1bee removed.
 
 ## Runs
 
@@ -15,6 +15,11 @@
 | 614102 | 24ca21f0 | 1,191 | 659,558 | 135,922, 60, 84 | 130,486 | Failed on latency, with 911 refusals in the drain |
 | 614103 | c9f7edbc | 2 | 1,558,620 | 599, 58, 88 | | Failed on the write p99 at 109 s |
 | 614103 | 24ca21f0 | 5 | 1,474,562 | 30,278, 33, 59 | 124,747 | Failed on the write p99 |
+| 615101 | db5f1bee | 251 | 1,561,971 | 248, 74, 122 | | Failed on the query p99 |
+| 615102 | db5f1bee | 55 | 1,556,911 | 185, 26, 46 | | Passed |
+| 615103 | db5f1bee | 11 | 1,562,076 | 164, 22, 37 | | Passed |
+
+The last three ran on another such machine, without c9f7edbc. In one run each, `request-cost.json` cost $118.0 a node-month on db5f1bee and $117.8 on c9f7edbc, and `bench queries --scale 0.1` had a ratio of 1.09 on both.
 
 ## Where the time goes
 

@@ -70,3 +70,12 @@ the visibility of one shard, which a background thread resolved until 2.5 s afte
 the two stalls of the store is not known: its disk is the caches' disk, and other programs used it too.
 
 No lease was revoked in a run at multiplier 20, with a store latency of 25 ms (p99 250 ms), a blob server's pause of 2 s, and a node's pause of 0.7 to 1 s.
+
+## Full size
+
+The gain did not carry over. db5f1bee failed both runs of the unchanged workload at multiplier 8, without a wrong answer. Queries stalled about as long as on 0.4.0.
+
+| Processor, seed | Kill | Pause | Refusals | Steal, s |
+|---|---|---|---|---|
+| EPYC, 615208 | 1.2, 6.1 | 4.6, 4.7 | 3,922 | 210 |
+| Xeon, 63003 | 2.8, 7.3 | 1.0, 6.4 | 2,245 | 103 |
