@@ -18,7 +18,6 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A query that has returned its first batch should return the others, whatever happens meanwhile. */
@@ -35,12 +34,17 @@ class QueryInFlightTest {
     private long remainingRowCount;
 
     /** Each node has more sorted rows than it may send before the client reads on. */
-    @BeforeEach
-    void readFirstBatch() {
+    private void readFirstBatch() {
+        readFirstBatch(1500);
+    }
+
+    private void readFirstBatch(int tableRowCount) {
         table = group.createTable(RandomPlans.SCHEMA, 2);
         group.writeRows(
                 table,
-                IntStream.range(0, 1500).mapToObj(new RandomPlans(1)::createRow).toList(),
+                IntStream.range(0, tableRowCount)
+                        .mapToObj(new RandomPlans(1)::createRow)
+                        .toList(),
                 false);
         PlanNode ids = new PlanNode.Scan(table, List.of(RandomPlans.ID), Expression.TRUE);
         PlanNode pairs = new PlanNode.Join(JoinKind.INNER, ids, ids, List.of(), Expression.TRUE, 1e9, 1);
@@ -66,6 +70,7 @@ class QueryInFlightTest {
 
     @Test
     void finishesAfterItsShardsMoveAndItsRowsAreDeleted() {
+        readFirstBatch();
         group.rotationsByTableId.put(table.tableId(), 1);
         group.writeRows(table, group.getRows(table), true);
 
@@ -73,8 +78,32 @@ class QueryInFlightTest {
     }
 
     @Test
-    @ExpectedFailure("A query fails if an owner fails after its first row, or stops after its grace period")
+    void smallResultNeedsNoOwnerAfterItsFirstBatch() {
+        readFirstBatch(550);
+        EngineGroup.waitUntil(() -> group.members.getLast().countQueries() == 0);
+        group.members.getLast().engine.close();
+
+        checkRemainingRows();
+    }
+
+    @Test
+    void unreadSmallResultYieldsItsMemory() {
+        MemoryManager memory = group.members.getFirst().memory;
+        readFirstBatch(550);
+        try (MemoryReservation memtable = memory.createReservation("other", MemoryUse.MEMTABLE)) {
+            memtable.setBytes(MEMORY_BYTES);
+            EngineGroup.waitUntil(() -> memory.getReservedBytes(MemoryUse.STATEMENT) == 0);
+        }
+
+        assertThat(result.isExhausted()).isFalse();
+        assertThatCode(result::readBatch).hasMessageContaining("memory");
+    }
+
+    @Test
+    @ExpectedFailure(
+            "A query with a large result fails if an owner fails after its first row, or stops after its grace period")
     void finishesAfterOwnerStops() {
+        readFirstBatch();
         group.members.getLast().engine.close();
 
         checkRemainingRows();
@@ -83,6 +112,7 @@ class QueryInFlightTest {
     @Test
     @ExpectedFailure("A query is cancelled when acknowledged rows reduce its tenant's share below what it holds")
     void finishesWhileWritesOfAnotherTenantFillMemory() {
+        readFirstBatch();
         MemoryManager memory = group.members.getFirst().memory;
         try (MemoryReservation memtable = memory.createReservation("other", MemoryUse.MEMTABLE)) {
             memtable.setBytes(MEMORY_BYTES);

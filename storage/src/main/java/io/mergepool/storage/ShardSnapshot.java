@@ -200,7 +200,7 @@ public final class ShardSnapshot implements AutoCloseable {
         }
         synchronized (this) {
             updateOverlay();
-            return (overlay.getWord(segment.firstLocation + rowIndex) & (1L << rowIndex)) != 0;
+            return overlay.hasBit(segment.firstLocation + rowIndex);
         }
     }
 
@@ -270,9 +270,7 @@ public final class ShardSnapshot implements AutoCloseable {
         int firstWord = startRow >>> 6;
         long[] words = Arrays.copyOfRange(segment.visibleBits, firstWord, Math.ceilDiv(endRow, Long.SIZE));
         updateOverlay();
-        for (int wordIndex = 0; wordIndex < words.length && !overlay.isEmpty(); wordIndex++) {
-            words[wordIndex] |= overlay.getWord(segment.firstLocation + ((firstWord + wordIndex) << 6));
-        }
+        overlay.addBits(segment.firstLocation + (firstWord << 6), words);
         words[0] &= -1L << startRow;
         words[words.length - 1] &= -1L >>> -endRow;
         if (baseRow == firstWord << 6) {

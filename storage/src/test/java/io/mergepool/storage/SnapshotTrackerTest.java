@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 /** Which queries lose their snapshots when memory is short. */
 class SnapshotTrackerTest {
     private static final int CAPACITY_BYTES = 2 << 20;
-    private static final int ROW_COUNT = 1 << 17;
     private static final TableSchema SCHEMA =
             new TableSchema(List.of(new Column("id", ColumnType.BIGINT, false)), List.of(0), OptionalInt.empty());
 
@@ -31,9 +30,12 @@ class SnapshotTrackerTest {
     @AutoClose
     private final ShardTable table = ShardTable.open(SCHEMA, List.of(), new InMemoryFileCache());
 
+    /** The overlay of a snapshot takes a bit for each row. */
+    private int rowCount = 1 << 20;
+
     private void replaceRows(long firstSequence) {
         RowBatchBuilder rows = new RowBatchBuilder(SCHEMA.getColumnTypes());
-        LongStream.range(0, ROW_COUNT).forEach(rows::appendUpsert);
+        LongStream.range(0, rowCount).forEach(rows::appendUpsert);
         table.publish(table.prepare(rows.build()), firstSequence);
     }
 
@@ -48,7 +50,7 @@ class SnapshotTrackerTest {
     void keepsSnapshotThatIsTakenAfterCancellation() {
         replaceRows(1);
         ShardSnapshot cancelledSnapshot = startQuery();
-        replaceRows(ROW_COUNT + 1);
+        replaceRows(rowCount + 1L);
         tracker.updateSnapshots();
         try (MemoryReservation memtable = memory.createReservation("writer", MemoryUse.MEMTABLE)) {
             memtable.setBytes(CAPACITY_BYTES);
@@ -63,12 +65,22 @@ class SnapshotTrackerTest {
     }
 
     @Test
-    @ExpectedFailure("A tenant's newest snapshots are revoked when their overlays exceed a fifth of the capacity")
     void keepsAllSnapshotsWhileEveryRowIsReplaced() {
+        rowCount = 1 << 17;
+        checkSnapshotsStayOpen();
+    }
+
+    @Test
+    @ExpectedFailure("A tenant's newest snapshots are revoked when their overlays exceed a fifth of the capacity")
+    void keepsAllSnapshotsOfLargeTable() {
+        checkSnapshotsStayOpen();
+    }
+
+    private void checkSnapshotsStayOpen() {
         replaceRows(1);
         List<ShardSnapshot> snapshots =
                 Stream.generate(this::startQuery).limit(10).toList();
-        replaceRows(ROW_COUNT + 1);
+        replaceRows(rowCount + 1L);
 
         tracker.updateSnapshots();
 

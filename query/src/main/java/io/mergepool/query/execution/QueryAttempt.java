@@ -5,6 +5,7 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.common.TenantSemaphore;
 import io.mergepool.format.batch.BatchIterator;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.memory.MemoryManager;
 import io.mergepool.protocol.PlanFragment;
 import io.mergepool.protocol.QueryMessage;
 import io.mergepool.protocol.ShardId;
@@ -38,6 +39,7 @@ final class QueryAttempt implements StartedQuery {
     private final PlanFragment.Builder message;
     private final List<List<ShardId>> shardsOfNodes;
     private final TaskGroup tasks;
+    private final MemoryManager memory;
 
     /** Null for a query of few rows and cheap expressions. */
     private final @Nullable TenantSemaphore permits;
@@ -49,6 +51,7 @@ final class QueryAttempt implements StartedQuery {
             PlanNode plan,
             QueryOptions options,
             QueryCluster cluster,
+            MemoryManager memory,
             PlanFragment.Builder message,
             Fragment fragment,
             List<List<ShardId>> shardsOfNodes,
@@ -56,6 +59,7 @@ final class QueryAttempt implements StartedQuery {
         this.plan = plan;
         this.options = options;
         this.cluster = cluster;
+        this.memory = memory;
         this.message = message;
         this.fragment = fragment;
         this.shardsOfNodes = shardsOfNodes;
@@ -224,7 +228,7 @@ final class QueryAttempt implements StartedQuery {
     private BatchIterator runPlan() {
         BatchIterator result = message.getHoldsSnapshots()
                 ? holdSnapshots()
-                : new ResultBatches(fragment, fragment.exchanges.openResult(fragment.runPlan(plan)));
+                : new ResultBatches(fragment, fragment.exchanges.openResult(fragment.runPlan(plan)), memory);
         ReadTracker reads = findReads();
         if (reads != null) {
             for (PlanNode.Scan scan : plan.listScans()) {

@@ -300,6 +300,7 @@ public final class QueryEngine implements AutoCloseable {
                 plan,
                 options,
                 cluster,
+                memory,
                 message,
                 fragment,
                 shards,
