@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -84,26 +85,34 @@ record LoadSender(LoadRequests requests, List<Path> paths, List<Path> files) {
                 .sum();
         long contentBits = (contentHash.asLong() + editCount) & CONTENT_MASK;
         // An earlier run may have named the same files by other paths, such as their directory.
-        return Stream.of(paths, files)
+        Map<String, OptionalLong> recordsByKey = Stream.of(paths, files)
                 .map(list -> list.stream().map(LoadSender::formatPath).collect(Collectors.joining("\0")))
                 .distinct()
-                .mapToLong(pathNames -> recordGeneration(producerId, pathNames, contentBits, lastGeneration))
+                .map(pathNames -> deriveProducerId(
+                        "load-paths-", producerId, Hashing.sha256().hashString(pathNames, StandardCharsets.UTF_8)))
+                .collect(Collectors.toMap(key -> key, requests::findLastBatchNumber));
+        long generation = recordsByKey.values().stream()
+                .mapToLong(recorded -> computeGeneration(recorded, contentBits, lastGeneration))
                 .max()
                 .orElseThrow();
+        // A later run may have only one of these keys, and must select the batch number of this run.
+        long number = generation << CONTENT_BITS | contentBits;
+        recordsByKey.forEach((key, recorded) -> {
+            if (recorded.orElse(0) != number) {
+                requests.recordNumber(key, number);
+            }
+        });
+        return generation;
     }
 
-    private long recordGeneration(String producerId, String pathNames, long contentBits, OptionalLong lastGeneration) {
-        String key = deriveProducerId(
-                "load-paths-", producerId, Hashing.sha256().hashString(pathNames, StandardCharsets.UTF_8));
-        OptionalLong recorded = requests.findLastBatchNumber(key);
-        if (recorded.isPresent() && (recorded.getAsLong() & CONTENT_MASK) == contentBits) {
-            return recorded.getAsLong() >>> CONTENT_BITS;
+    private static long computeGeneration(OptionalLong recorded, long contentBits, OptionalLong lastGeneration) {
+        if (recorded.isEmpty()) {
+            return lastGeneration.orElse(1);
         }
-        long generation = recorded.isEmpty()
-                ? lastGeneration.orElse(1)
-                : Math.max(recorded.getAsLong() >>> CONTENT_BITS, lastGeneration.orElse(0)) + 1;
-        requests.recordNumber(key, generation << CONTENT_BITS | contentBits);
-        return generation;
+        long recordedGeneration = recorded.getAsLong() >>> CONTENT_BITS;
+        return (recorded.getAsLong() & CONTENT_MASK) == contentBits
+                ? recordedGeneration
+                : Math.max(recordedGeneration, lastGeneration.orElse(0)) + 1;
     }
 
     /** Returns how often the runs of {@code producerId}, this one included, have found the file's bytes changed. */

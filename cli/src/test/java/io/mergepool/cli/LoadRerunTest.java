@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -211,6 +212,19 @@ class LoadRerunTest {
     }
 
     @Test
+    void skipsFilesThatWereLoadedThroughTheirGrownDirectory() throws IOException {
+        String tenantName = createEventsWithDroppedColumns(0, 0);
+        Path first = Files.writeString(directory.resolve("first.csv"), "id\n1\n");
+        loadEvents(tenantName, directory);
+        Path second = Files.writeString(directory.resolve("second.csv"), "id\n2\n");
+        assertThat(loadEvents(tenantName, directory)).startsWith("Loaded 2 rows");
+        runSql(tenantName, "DELETE FROM events WHERE id = 1");
+
+        assertThat(loadEvents(tenantName, first, second)).startsWith("Stored nothing");
+        assertThat(runSql(tenantName, "SELECT id FROM events")).isEqualTo("id\n2\n");
+    }
+
+    @Test
     void skipsEachOfSeveralFilesWithOneProducerId() throws IOException {
         String tenantName = createEventsWithDroppedColumns(0, 0);
         List<Path> files = List.of(
@@ -255,9 +269,11 @@ class LoadRerunTest {
         assertThat(runSql(tenantName, "SELECT id FROM events ORDER BY id")).isEqualTo("id\n1\n2\n");
     }
 
-    private String loadEvents(String tenantName, Path file) {
-        return cluster.runCommand(
-                        "load", "--tenant", tenantName, "--table=events", "--producer-id=job", file.toString())
+    private String loadEvents(String tenantName, Path... paths) {
+        return cluster.runCommand(Stream.concat(
+                                Stream.of("load", "--tenant", tenantName, "--table=events", "--producer-id=job"),
+                                Stream.of(paths).map(Path::toString))
+                        .toArray(String[]::new))
                 .requireOutput();
     }
 
