@@ -68,6 +68,8 @@ public final class MergepoolClient implements AutoCloseable {
 
     private static final Metadata.Key<String> ATTEMPT_NUMBER_HEADER =
             Metadata.Key.of("attempt_number", Metadata.ASCII_STRING_MARSHALLER);
+    private static final Metadata.Key<String> ENDS_EARLIER_ATTEMPTS_HEADER =
+            Metadata.Key.of("ends_earlier_attempts", Metadata.ASCII_STRING_MARSHALLER);
 
     /** The time in microseconds, so that the attempts of a later process have higher numbers too. */
     private static final AtomicLong LAST_ATTEMPT_NUMBER = new AtomicLong();
@@ -167,6 +169,14 @@ public final class MergepoolClient implements AutoCloseable {
     private Metadata createAttemptHeaders() {
         Metadata headers = BearerTokens.createHeaders(token);
         headers.put(ATTEMPT_NUMBER_HEADER, Long.toString(createAttemptNumber()));
+        return headers;
+    }
+
+    private Metadata createIngestHeaders(boolean hasAbandonedAttempt) {
+        Metadata headers = createAttemptHeaders();
+        if (hasAbandonedAttempt) {
+            headers.put(ENDS_EARLIER_ATTEMPTS_HEADER, "true");
+        }
         return headers;
     }
 
@@ -322,11 +332,11 @@ public final class MergepoolClient implements AutoCloseable {
         Iterable<Flight.FlightData> messages = Iterables.concat(
                 List.of(schemaMessage),
                 Iterables.transform(batches, batch -> FlightMessages.createBatchMessage(schema, batch)));
-        return retries.runRequest(() -> mayWrite, connection -> {
+        return retries.runAttempts(() -> mayWrite, (connection, hasAbandonedAttempt) -> {
             try (BlockingCall<Flight.FlightData, Flight.PutResult> call = BlockingCall.open(
                     connection.getMainChannel(),
                     FlightServiceGrpc.getDoPutMethod(),
-                    createAttemptHeaders(),
+                    createIngestHeaders(hasAbandonedAttempt),
                     responseTimeout)) {
                 return requireNonNull(call.streamRequests(messages.iterator()));
             }
@@ -339,15 +349,17 @@ public final class MergepoolClient implements AutoCloseable {
     }
 
     void sendIngest(IngestRequest request) {
-        retries.runRequest(() -> true, connection -> {
+        retries.runAttempts(() -> true, (connection, hasAbandonedAttempt) -> {
             if (request.batch().getSerializedSize() > IngestStreams.MAX_SMALL_MESSAGE_BYTES) {
-                sendIngestCall(connection.getMainChannel(), request);
+                sendIngestCall(connection.getMainChannel(), request, hasAbandonedAttempt);
                 return true;
             }
             NodeChannel channel = connection.acquireIngestChannel();
             try {
-                if (!channel.ingestStreams.trySendRequest(request, token, createAttemptNumber(), responseTimeout)) {
-                    sendIngestCall(channel, request);
+                if (hasAbandonedAttempt
+                        || !channel.ingestStreams.trySendRequest(
+                                request, token, createAttemptNumber(), responseTimeout)) {
+                    sendIngestCall(channel, request, hasAbandonedAttempt);
                 }
                 return true;
             } finally {
@@ -356,11 +368,11 @@ public final class MergepoolClient implements AutoCloseable {
         });
     }
 
-    private void sendIngestCall(NodeChannel channel, IngestRequest request) {
+    private void sendIngestCall(NodeChannel channel, IngestRequest request, boolean hasAbandonedAttempt) {
         BlockingCall.start(
                         channel,
                         BUFFERED_PUT_METHOD,
-                        createAttemptHeaders(),
+                        createIngestHeaders(hasAbandonedAttempt),
                         request.createCallMessages(),
                         responseTimeout)
                 .readLastResponse();

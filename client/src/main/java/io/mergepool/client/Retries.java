@@ -6,6 +6,7 @@ import io.mergepool.common.MergepoolException;
 import java.net.ConnectException;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -32,6 +33,11 @@ record Retries(NodeConnections connections, Duration timeout, RetryListener list
      *     has failed with a final error, so that error is then only the cause of an UNAVAILABLE
      */
     <T> T runRequest(BooleanSupplier mayWrite, Function<NodeConnection, T> attempt) {
+        return runAttempts(mayWrite, (connection, _) -> attempt.apply(connection));
+    }
+
+    /** Like {@link #runRequest}. {@code attempt} also receives whether a node may yet start an earlier attempt. */
+    <T> T runAttempts(BooleanSupplier mayWrite, BiFunction<NodeConnection, Boolean, T> attempt) {
         long startNanos = System.nanoTime();
         NodeConnection connection = null;
         MergepoolException unknownOutcomeError = null;
@@ -40,7 +46,7 @@ record Retries(NodeConnections connections, Duration timeout, RetryListener list
             connection = connections.selectConnection(connection);
             long attemptStartNanos = System.nanoTime();
             try {
-                return attempt.apply(connection);
+                return attempt.apply(connection, hasAbandonedAttempt);
             } catch (MergepoolException error) {
                 if (!error.getCode().isRetriable() && hasAbandonedAttempt && mayWrite.getAsBoolean()) {
                     throw new MergepoolException(

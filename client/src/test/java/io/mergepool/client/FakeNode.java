@@ -1,5 +1,6 @@
 package io.mergepool.client;
 
+import org.apache.arrow.flight.FlightConstants;
 import com.google.protobuf.Any;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.mergepool.common.GrpcErrors;
@@ -38,7 +39,7 @@ final class FakeNode extends NoOpFlightProducer implements AutoCloseable {
     static final Schema SCHEMA = new Schema(List.of(
             Field.notNullable("id", new ArrowType.Int(64, true)), Field.nullable("name", ArrowType.Utf8.INSTANCE)));
 
-    record Ingest(Map<String, String> options, List<List<Object>> rows) {}
+    record Ingest(Map<String, String> options, List<List<Object>> rows, boolean endsEarlierAttempts) {}
 
     final List<Ingest> ingests = new CopyOnWriteArrayList<>();
     final Queue<MergepoolException> ingestErrors = new ConcurrentLinkedQueue<>();
@@ -135,7 +136,7 @@ final class FakeNode extends NoOpFlightProducer implements AutoCloseable {
                                 .map(vector -> JavaValues.getValue(vector, rowIndex))
                                 .toList()));
             }
-            ingests.add(new Ingest(parseOptions(stream), rows));
+            ingests.add(new Ingest(parseOptions(stream), rows, context.getMiddleware(FlightConstants.HEADER_KEY).headers().containsKey("ends_earlier_attempts")));
             beforeIngestResponse.run();
             MergepoolException error = ingestErrors.poll();
             if (error == null) {

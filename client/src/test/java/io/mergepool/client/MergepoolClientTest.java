@@ -75,6 +75,18 @@ class MergepoolClientTest {
     }
 
     @Test
+    void ingestEndsEarlierAttemptsOnlyAfterUnknownOutcome() {
+        node.ingestErrors.addAll(List.of(createError(ErrorCode.RETRY_LATER), createError(ErrorCode.UNAVAILABLE)));
+        try (MergepoolClient client = connect(node.getAddress());
+                BatchWriter writer = new BatchWriter(client, "items")) {
+            writer.upsertRow(1, "a");
+            writer.flush();
+        }
+
+        assertThat(node.ingests).map(FakeNode.Ingest::endsEarlierAttempts).containsExactly(false, false, true);
+    }
+
+    @Test
     void reportsUnknownOutcomeEvenIfLaterAttemptsAreRefused() {
         node.ingestErrors.add(createError(ErrorCode.UNAVAILABLE));
         node.ingestErrors.add(new MergepoolException(ErrorCode.RETRY_LATER, "Full", null, Duration.ofHours(1)));

@@ -163,6 +163,27 @@ class LateAttemptTest {
     }
 
     @Test
+    void acknowledgedIngestEndsEarlierAttemptForLaterTable() {
+        LongFunction<LongSupplier> attempts = attemptNumber -> {
+            FlightCallHeaders values = createHeaders();
+            values.insert("attempt_number", Long.toString(attemptNumber));
+            values.insert("ends_earlier_attempts", Boolean.toString(attemptNumber == 2));
+            return () -> ingestRow(new HeaderCallOption(values));
+        };
+        client.execute("CREATE TABLE t (k INT PRIMARY KEY)");
+        assertThat(attempts.apply(2).getAsLong()).isOne();
+        assertThat(attempts.apply(1).getAsLong()).isOne();
+        client.execute("ALTER TABLE t RENAME TO published");
+        client.execute("CREATE TABLE t (k INT PRIMARY KEY)");
+
+        assertStatus(FlightStatusCode.INVALID_ARGUMENT, attempts.apply(1));
+
+        assertThat(client.queryRows("SELECT k FROM t")).isEmpty();
+        assertThat(attempts.apply(3).getAsLong()).isOne();
+        assertThat(client.queryRows("SELECT k FROM t")).containsExactly(List.of(1));
+    }
+
+    @Test
     void finalErrorEndsInsertWithLowerAttemptNumber() {
         assertOnlyLaterAttemptApplies(options -> flightClient.executeUpdate("INSERT INTO t VALUES (1)", options));
     }

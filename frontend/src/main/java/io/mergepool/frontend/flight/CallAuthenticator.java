@@ -42,6 +42,9 @@ public final class CallAuthenticator implements ServerInterceptor {
     private static final Metadata.Key<String> ATTEMPT_NUMBER_KEY =
             Metadata.Key.of("attempt_number", Metadata.ASCII_STRING_MARSHALLER);
 
+    private static final Metadata.Key<String> ENDS_EARLIER_ATTEMPTS_KEY =
+            Metadata.Key.of("ends_earlier_attempts", Metadata.ASCII_STRING_MARSHALLER);
+
     private final Warehouse warehouse;
 
     record Caller(TenantAccess access, Metadata headers, Optional<ClientPinger> pinger) implements StatementCaller {
@@ -57,6 +60,12 @@ public final class CallAuthenticator implements ServerInterceptor {
         @Override
         public OptionalLong findAttemptNumber() {
             return parseAttemptNumber(headers.get(ATTEMPT_NUMBER_KEY));
+        }
+
+        @Override
+        public boolean endsEarlierAttempts() {
+            String value = headers.get(ENDS_EARLIER_ATTEMPTS_KEY);
+            return value != null && IngestHandler.parseOption(ENDS_EARLIER_ATTEMPTS_KEY.name(), value);
         }
 
         /** Returns the request id in {@code options} or else in the headers, or null if there is none. */

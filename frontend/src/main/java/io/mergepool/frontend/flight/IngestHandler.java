@@ -117,7 +117,10 @@ final class IngestHandler implements PutHandler {
     }
 
     static boolean isOptionSet(CommandStatementIngest command, String optionName) {
-        String value = command.getOptionsOrDefault(optionName, "false");
+        return parseOption(optionName, command.getOptionsOrDefault(optionName, "false"));
+    }
+
+    static boolean parseOption(String optionName, String value) {
         if (!value.equals("true") && !value.equals("false")) {
             throw createInvalidArgument(
                     "Expected true or false: %s=%s".formatted(optionName, SqlErrors.quoteValue(value)));

@@ -101,6 +101,7 @@ public final class IngestStreamHandler implements PutHandler {
                 requestId,
                 command.getTable(),
                 CallAuthenticator.parseAttemptNumber(fields.get(1).isEmpty() ? null : fields.get(1)),
+                caller.endsEarlierAttempts(),
                 caller::readCancellations);
     }
 

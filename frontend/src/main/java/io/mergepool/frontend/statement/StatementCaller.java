@@ -13,10 +13,16 @@ public interface StatementCaller {
     /** Returns the number by which the client orders the attempts of a request. */
     OptionalLong findAttemptNumber();
 
+    /** See {@link WriteAttempt#endsEarlierAttempts()}. */
+    default boolean endsEarlierAttempts() {
+        return false;
+    }
+
     /** Completes when the session is marked as cancelled if its client has cancelled the statement before now. */
     CompletableFuture<Void> readCancellations();
 
     default WriteAttempt createWriteAttempt(Session session, RequestId requestId, String tableName) {
-        return new WriteAttempt(session, requestId, tableName, findAttemptNumber(), this::readCancellations);
+        return new WriteAttempt(
+                session, requestId, tableName, findAttemptNumber(), endsEarlierAttempts(), this::readCancellations);
     }
 }

@@ -25,6 +25,7 @@ import java.util.function.Supplier;
  * @param requestId has the fingerprint of a statement, and none for an ingest
  * @param tableName as the request spells it
  * @param attemptNumber higher for each attempt that the client sends later
+ * @param endsEarlierAttempts whether the success of an ingest ends the attempts with a lower number, as a final error does
  * @param cancellationReader completes when {@code session} shows any cancellation that the client has sent before the call
  */
 public record WriteAttempt(
@@ -32,6 +33,7 @@ public record WriteAttempt(
         RequestId requestId,
         String tableName,
         OptionalLong attemptNumber,
+        boolean endsEarlierAttempts,
         Supplier<CompletableFuture<Void>> cancellationReader) {
     /** Returns whether {@code error} must be logged before the client receives it. The log may be what is damaged. */
     public static boolean endsOtherAttempts(MergepoolException error) {
@@ -42,10 +44,30 @@ public record WriteAttempt(
 
     /** @param contentId {@link #requestId} with the fingerprint of the rows in {@code changes} */
     CompletableFuture<CommitOutcome> commitIngest(ChangeSet changes, CommitRecord header, RequestId contentId) {
-        return commitUnlessEnded(
+        CompletableFuture<CommitOutcome> commit = commitUnlessEnded(
                 createHeader().mergeFrom(header),
                 record -> changes.commitChanges(
                         contentId, CommitRequest.newBuilder().setRecord(record).build()));
+        return endsEarlierAttempts
+                ? commit.thenComposeAsync(
+                        this::endEarlierAttempts, Context.current().fixedContextExecutor(Thread::startVirtualThread))
+                : commit;
+    }
+
+    /** An ingest is a repeat only on its own table, so a late attempt would be new to a later table of that name. */
+    private CompletableFuture<CommitOutcome> endEarlierAttempts(CommitOutcome outcome) {
+        return CompletableFuture.completedFuture(outcome)
+                .thenCompose(_ -> commitIngestFailure())
+                .handle((_, error) -> {
+                    if (error != null) {
+                        throw new MergepoolException(
+                                ErrorCode.UNAVAILABLE,
+                                "The rows are committed, but the earlier attempts of batch_number=%d are not ended"
+                                        .formatted(requestId.getBatchNumber()),
+                                error);
+                    }
+                    return outcome;
+                });
     }
 
     /**
@@ -79,7 +101,7 @@ public record WriteAttempt(
         if (attemptNumber.isPresent() && attemptNumber.getAsLong() < failures.getAttemptNumber()) {
             throw new MergepoolException(
                     ErrorCode.INVALID_ARGUMENT,
-                    "attempt_number=%d is below %d, with which batch_number=%d has received a final error"
+                    "attempt_number=%d is below %d, with which batch_number=%d has received a final error or ended its earlier attempts"
                             .formatted(
                                     attemptNumber.getAsLong(),
                                     failures.getAttemptNumber(),
