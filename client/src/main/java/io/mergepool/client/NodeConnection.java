@@ -30,7 +30,7 @@ final class NodeConnection {
 
     static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 
-    /** The part of a probe's timeout after which requests prefer the other servers. */
+    /** The part of a probe's timeout after which requests prefer the other servers, unless two round trips are longer. */
     private static final double SUSPICION_FRACTION = 0.4;
     // A failed probe aborts every waiting call. An overloaded server would fail one probe after another and finish no
     // call, so each failure doubles the timeout until the probes have been answered within PROBE_TIMEOUT for a while.
@@ -81,6 +81,10 @@ final class NodeConnection {
     private volatile long lastRefusalNanos = System.nanoTime() - SLOW_START_DURATION.toNanos();
     private volatile int timeoutDoublingCount;
     private volatile long lastSlowProbeNanos;
+    /** The round trip of the slowest answered probe within the last TIMEOUT_RESET_INTERVAL or so. */
+    private volatile long roundTripNanos;
+
+    private long roundTripExpiryNanos = System.nanoTime();
     /** The server counts as responsive again once this channel answers. */
     private volatile NodeChannel lastProbedChannel;
 
@@ -203,7 +207,9 @@ final class NodeConnection {
         runningProbe = new Probe(
                 channel,
                 startNanos,
-                startNanos + uploadDelay.toNanos() + (long) (SUSPICION_FRACTION * timeout.toNanos()));
+                startNanos
+                        + uploadDelay.toNanos()
+                        + Math.max((long) (SUSPICION_FRACTION * timeout.toNanos()), 2 * roundTripNanos));
         ClientCall<Empty, Empty> call = channel.transport.newCall(
                 PROBE_METHOD,
                 CallOptions.DEFAULT.withDeadlineAfter(timeout.plus(uploadDelay).toMillis(), TimeUnit.MILLISECONDS));
@@ -234,6 +240,11 @@ final class NodeConnection {
             timeoutDoublingCount = Math.min(MAX_TIMEOUT_DOUBLING_COUNT, timeoutDoublingCount + 1);
         }
         lastProbeEndNanos = System.nanoTime();
+        if (isResponsive
+                && (lastProbeEndNanos - startNanos > roundTripNanos || lastProbeEndNanos - roundTripExpiryNanos > 0)) {
+            roundTripNanos = lastProbeEndNanos - startNanos;
+            roundTripExpiryNanos = lastProbeEndNanos + TIMEOUT_RESET_INTERVAL.toNanos();
+        }
         if (isSilent || lastProbeEndNanos - startNanos > PROBE_TIMEOUT.toNanos()) {
             lastSlowProbeNanos = lastProbeEndNanos;
         }

@@ -1,6 +1,5 @@
 package io.mergepool.client;
 
-import org.apache.arrow.flight.FlightConstants;
 import com.google.protobuf.Any;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.mergepool.common.GrpcErrors;
@@ -14,6 +13,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.apache.arrow.flight.CallStatus;
+import org.apache.arrow.flight.FlightConstants;
 import org.apache.arrow.flight.FlightServer;
 import org.apache.arrow.flight.FlightStream;
 import org.apache.arrow.flight.Location;
@@ -39,9 +39,10 @@ final class FakeNode extends NoOpFlightProducer implements AutoCloseable {
     static final Schema SCHEMA = new Schema(List.of(
             Field.notNullable("id", new ArrowType.Int(64, true)), Field.nullable("name", ArrowType.Utf8.INSTANCE)));
 
-    record Ingest(Map<String, String> options, List<List<Object>> rows, boolean endsEarlierAttempts) {}
+    record Ingest(Map<String, String> options, List<List<Object>> rows) {}
 
     final List<Ingest> ingests = new CopyOnWriteArrayList<>();
+    final List<Boolean> endsEarlierAttemptsFlags = new CopyOnWriteArrayList<>();
     final Queue<MergepoolException> ingestErrors = new ConcurrentLinkedQueue<>();
     final Queue<MergepoolException> statementErrors = new ConcurrentLinkedQueue<>();
     volatile String keyColumnName = "id";
@@ -136,7 +137,9 @@ final class FakeNode extends NoOpFlightProducer implements AutoCloseable {
                                 .map(vector -> JavaValues.getValue(vector, rowIndex))
                                 .toList()));
             }
-            ingests.add(new Ingest(parseOptions(stream), rows, context.getMiddleware(FlightConstants.HEADER_KEY).headers().containsKey("ends_earlier_attempts")));
+            ingests.add(new Ingest(parseOptions(stream), rows));
+            endsEarlierAttemptsFlags.add(
+                    context.getMiddleware(FlightConstants.HEADER_KEY).headers().containsKey("ends_earlier_attempts"));
             beforeIngestResponse.run();
             MergepoolException error = ingestErrors.poll();
             if (error == null) {

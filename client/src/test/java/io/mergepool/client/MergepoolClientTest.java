@@ -83,7 +83,7 @@ class MergepoolClientTest {
             writer.flush();
         }
 
-        assertThat(node.ingests).map(FakeNode.Ingest::endsEarlierAttempts).containsExactly(false, false, true);
+        assertThat(node.endsEarlierAttemptsFlags).containsExactly(false, false, true);
     }
 
     @Test
