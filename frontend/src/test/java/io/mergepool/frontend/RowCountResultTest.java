@@ -41,6 +41,28 @@ class RowCountResultTest {
     }
 
     @Test
+    void updateIsRefusedForItsLargeResponseOnlyBeforeItCommits() throws Exception {
+        MemoryManager memory = new MemoryManager(CAPACITY_BYTES, CAPACITY_BYTES, Runnable::run);
+        InMemoryWarehouse warehouse = new InMemoryWarehouse();
+        try (SqlServerFixture server = new SqlServerFixture(warehouse, SqlLimits.createDefault(), memory);
+                MemoryReservation otherResults = memory.createReservation("acme", MemoryUse.NETWORK)) {
+            server.executeUpdate("CREATE TABLE t (k INT PRIMARY KEY, n INT)");
+            server.executeUpdate("INSERT INTO t VALUES (1, 0)");
+            warehouse.afterScan = _ -> otherResults.setBytes(CAPACITY_BYTES);
+
+            Ticket ticket = server.sqlClient
+                    .execute("UPDATE t SET n = n + 1" + " ".repeat(100_000), SqlServerFixture.createHeaders("acme"))
+                    .getEndpoints()
+                    .getFirst()
+                    .getTicket();
+
+            assertThat(otherResults.getUsedBytes()).isEqualTo(CAPACITY_BYTES);
+            otherResults.setBytes(0);
+            assertThat(server.readRows(ticket, "acme")).containsExactly(List.of(1L));
+        }
+    }
+
+    @Test
     void returnsRowCountWithoutQueryEngine() throws Exception {
         try (SqlServerFixture server = new SqlServerFixture()) {
             server.executeUpdate("CREATE TABLE t (k INT PRIMARY KEY, n INT)");

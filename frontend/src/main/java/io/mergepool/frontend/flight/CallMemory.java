@@ -68,6 +68,11 @@ public final class CallMemory extends ServerStreamTracer {
     private long parsedBytes;
     private long objectBytes;
     private long unsentBytes;
+    private long writeResponseBytes;
+
+    /** Whether the handler may have committed a write that it has not answered. */
+    private boolean isWriting;
+
     private boolean hasCompressedMessage;
     private boolean isClosed;
     private volatile @Nullable MergepoolException refusal;
@@ -95,6 +100,22 @@ public final class CallMemory extends ServerStreamTracer {
             memory.updateReservations();
         }
         checkOpen();
+    }
+
+    /**
+     * Call this before the handler on this thread may commit. Reserves {@code responseBytes} for its answer, or ends the call and
+     * throws. A later refusal of the call is UNAVAILABLE until that answer is sent, because RETRY_LATER means that nothing has changed.
+     */
+    static void startWrite(long responseBytes) {
+        CallMemory memory = KEY.get();
+        synchronized (memory) {
+            if (responseBytes > 0) {
+                memory.writeResponseBytes = responseBytes;
+                memory.updateReservations();
+            }
+            checkOpen();
+            memory.isWriting = true;
+        }
     }
 
     /** Throws if the call that this thread is handling has ended, after which nothing is reserved for it. */
@@ -188,8 +209,12 @@ public final class CallMemory extends ServerStreamTracer {
         }
         try {
             long expectedBytes = estimateMessageBytes(reservations.direct.getLimitBytes() / 2);
-            reservations.direct.resizeReservation(
-                    Math.max(0, expectedBytes + receivedBytes + unsentBytes - UNRESERVED_MESSAGE_BYTES));
+            reservations.direct.resizeReservation(Math.max(
+                    0,
+                    expectedBytes
+                            + receivedBytes
+                            + Math.max(unsentBytes, writeResponseBytes)
+                            - UNRESERVED_MESSAGE_BYTES));
             reservations.heap.resizeReservation(Math.max(CALL_BYTES, PARSED_COPY_COUNT * parsedBytes + objectBytes));
         } catch (MergepoolException error) {
             closeWithError(error);
@@ -200,7 +225,15 @@ public final class CallMemory extends ServerStreamTracer {
         refusal = error;
         if (reservations != null && !isClosed) {
             isClosed = true;
-            GrpcErrors.refuseCall(reservations.call, error);
+            GrpcErrors.refuseCall(
+                    reservations.call,
+                    isWriting
+                            ? new MergepoolException(
+                                    ErrorCode.UNAVAILABLE,
+                                    "The call has ended while its write may be committed: " + error.getMessage(),
+                                    error,
+                                    error.getRetryAfter())
+                            : error);
         }
     }
 
@@ -237,6 +270,7 @@ public final class CallMemory extends ServerStreamTracer {
                 updateReservations();
                 if (!isClosed) {
                     super.sendMessage(message);
+                    isWriting &= getMethodDescriptor().getType().clientSendsOneMessage();
                 }
             }
         }

@@ -56,6 +56,9 @@ import org.slf4j.LoggerFactory;
  * holds a thread for every DoPut; see journal/sql-protocol.md. No handle or ticket refers to state on a node.
  */
 public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceImplBase {
+    /** The FlightInfo of an update, without the descriptor that it repeats. */
+    private static final long MAX_UPDATE_INFO_BYTES = 1024;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(FlightRequestHandler.class);
     private static final String CREATE_ACTION = "CreatePreparedStatement";
     private static final String CLOSE_ACTION = "ClosePreparedStatement";
@@ -152,7 +155,8 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
         return createFlightInfo(
                 descriptor,
                 encoders.getEncoder(List.of()).getSchemaMessage(),
-                RowCountTickets.createTicket(executeUpdate(session, handle)));
+                RowCountTickets.createTicket(
+                        executeUpdate(session, handle, descriptor.getSerializedSize() + MAX_UPDATE_INFO_BYTES)));
     }
 
     private Flight.FlightInfo describeQuery(
@@ -203,7 +207,8 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
         return statements.parseStatement(session, handle.getSql()).isQuery();
     }
 
-    private long executeUpdate(Session session, StatementHandle handle) {
+    private long executeUpdate(Session session, StatementHandle handle, long responseBytes) {
+        CallMemory.startWrite(responseBytes);
         return statements.executeUpdate(
                 session,
                 CallAuthenticator.getCaller(),
@@ -352,7 +357,7 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
                 return;
             }
             if (!isQuery(session, handle)) {
-                sendResponses(responses, () -> encodeRowCount(executeUpdate(session, handle)));
+                sendResponses(responses, () -> encodeRowCount(executeUpdate(session, handle, 0)));
                 return;
             }
             if (handle.hasParameterRows()) {

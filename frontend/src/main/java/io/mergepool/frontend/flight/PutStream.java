@@ -97,7 +97,10 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
         if (batch != null) {
             handler.addBatch(batch);
             openDecoder.releaseBatch();
-            isCommitting = handler instanceof IngestStreamHandler;
+            if (handler instanceof IngestStreamHandler) {
+                CallMemory.startWrite(0);
+                isCommitting = true;
+            }
         } else if (handler instanceof IngestStreamHandler && ingestAttempt != null) {
             throw createInvalidArgument("Only a record batch of an ingest stream may have app_metadata");
         }
@@ -204,6 +207,7 @@ final class PutStream implements StreamObserver<Flight.FlightData>, IdleStreamMo
     }
 
     private void finishRequest(PutHandler finishedHandler) {
+        CallMemory.startWrite(0);
         endInput();
         Future<?> _ = finishedHandler.finishRequest().whenComplete((metadata, error) -> {
             if (error != null) {
