@@ -14,3 +14,4 @@ A running owner replaces a damaged manifest as it does a missing one, where it u
 **Cost:** The drop of a shard with an unreadable object takes up to 15 s. The owner of shard 0 now reads the manifests without blocking its placement, which adds 40 ms to a drop.
 
 **Test:** `DamagedShardTest.dropsShardAndDeletesItsObjects` for eleven kinds of damage, `runningOwnerReplacesDamagedManifest`, and `DamagedFileTest.dropsShardWithDamagedManifest`.
+On nodes, `UnreadableShardTest` covers `TRUNCATE`, the deletion of the tenant, and a drop beside one that waits.

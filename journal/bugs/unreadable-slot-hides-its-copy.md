@@ -17,6 +17,7 @@ would accept a rolled-back manifest during an outage.
 
 **A crash between the two writes** left an unreadable record that differed from its manifest, and blocked the shard. A manifest now stores the record that its
 swap found, and a claim accepts that checksum too (`DamagedShardTest.claimsShardWhoseUnreadableVersionRecordPrecedesItsManifest`). That costs about 50 bytes of each manifest.
+The catalog's record may likewise name the previous version (`CatalogTest.updatesCatalogThatIsAheadOfItsUnreadableVersionRecord`).
 
 **Remains.** Any other unreadable record proves a rollback, unless an earlier release crashed in that way. It blocks the shard until an operator restores the manifest, drops the table or
 [deletes the record](../../docs/recovery.md#lost-objects). The checksum of such an object has 65,536 values, so one rollback in 32,768 would pass while the record is unreadable.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ListenerOptions;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.JobDelay;
@@ -304,6 +305,21 @@ class NodeGroupTest {
                 () -> admin.callAdmin(
                         AdminServiceGrpc.getVerifyShardMethod(),
                         request.setShardIndex(manifests.size()).build()));
+    }
+
+    @Test
+    void verificationReportsNoProblemForOutageOfStore() {
+        insertRows(24);
+        group.drainNode("b");
+        assertThat(client.queryRows("SELECT count(*) FROM items")).containsExactly(List.of(24L));
+        StoreGate reads = group.holdRequests("getRange", ".delta");
+        var _ = reads.arrival().thenRun(() -> {
+            var _ = group.holdRequests("none", "");
+            reads.release().completeExceptionally(new MergepoolException(ErrorCode.UNAVAILABLE, "Connection refused"));
+        });
+
+        assertThat(admin.verifyTable(ITEMS).getProblemsList()).isEmpty();
+        assertThat(reads.arrival()).isDone();
     }
 
     @Test

@@ -250,6 +250,22 @@ class FullStoreTest {
     }
 
     @Test
+    void reportsCompactionAsIncompleteUntilPartitionDropIsFlushed() {
+        script.upsertRows(1, 1, 17);
+        script.compactFully();
+        script.createTable();
+        script.cluster.bucket.setFaultScript(request -> request.key().endsWith("/manifest") ? Fault.HOLD : Fault.NONE);
+        script.dropPartitions(OptionalLong.of(0));
+
+        assertThat(script.simulator
+                        .waitForResult(script.owner.host.requestCompaction(SHARD, true, OptionalLong.empty()))
+                        .isComplete())
+                .isFalse();
+        script.cluster.bucket.releaseHeldRequests();
+        script.verifyRows();
+    }
+
+    @Test
     void deletesTruncatedFilesAlthoughAFlushIsRefused() {
         script.upsertRows(1, 1);
         script.compactFully();

@@ -132,13 +132,11 @@ public final class TableMaintenance {
         }
         VerificationResult.Builder result = VerificationResult.newBuilder();
         for (FileMetadata file : listFiles(table, shardIndex)) {
-            Optional<String> problem;
-            try (MemoryReservation buffers = memory.createReservation(table.tenantName(), MemoryUse.INGEST)) {
-                // A slow read is sent twice.
-                buffers.reserveBytes(2 * Math.min(VERIFICATION_READ_BYTES, file.getSizeBytes()));
-                problem = findProblem(file);
+            Optional<String> problem = verifyFile(table, file);
+            // An outage of the store fails the listing, or has ended by then.
+            if (problem.isPresent() && listFiles(table, shardIndex).contains(file)) {
+                problem = verifyFile(table, file);
             }
-            TenantCallLimiter.checkNotCancelled();
             if (problem.isEmpty() || listFiles(table, shardIndex).contains(file)) {
                 result.setFileCount(result.getFileCount() + 1)
                         .setSizeBytes(result.getSizeBytes() + file.getSizeBytes());
@@ -148,6 +146,16 @@ public final class TableMaintenance {
             }
         }
         return result.build();
+    }
+
+    private Optional<String> verifyFile(TableDefinition table, FileMetadata file) {
+        try (MemoryReservation buffers = memory.createReservation(table.tenantName(), MemoryUse.INGEST)) {
+            // A slow read is sent twice.
+            buffers.reserveBytes(2 * Math.min(VERIFICATION_READ_BYTES, file.getSizeBytes()));
+            Optional<String> problem = findProblem(file);
+            TenantCallLimiter.checkNotCancelled();
+            return problem;
+        }
     }
 
     private List<FileMetadata> listFiles(TableDefinition table, int shardIndex) {

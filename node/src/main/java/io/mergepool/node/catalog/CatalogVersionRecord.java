@@ -40,14 +40,16 @@ final class CatalogVersionRecord {
     /**
      * Returns 0 if the record is absent or damaged.
      *
-     * @param expectedVersion is recognized by the object's checksum if the store cannot read the body
+     * @param expectedVersion is recognized by the object's checksum if the store cannot read the body. So is the version before
+     *     it, which remains after a crash between the two writes
      */
     CompletableFuture<Long> readVersion(long expectedVersion) {
         return store.getWithFallback(
                         key,
-                        attributes -> Stream.of(
-                                        encodeVersion(expectedVersion),
-                                        StoredMessages.encodeVersion4Message(createContent(expectedVersion)))
+                        attributes -> Stream.of(expectedVersion, expectedVersion - 1)
+                                .flatMap(version -> Stream.of(
+                                        encodeVersion(version),
+                                        StoredMessages.encodeVersion4Message(createContent(version))))
                                 .filter(attributes::matchesBody)
                                 .findFirst())
                 .thenApply(this::acceptObject);

@@ -222,6 +222,22 @@ class CatalogTest {
     @Test
     void updatesCatalogWhoseVersionRecordReadsKeepFailing() {
         addTenant(new Catalog("g", store, firstLoop), "first").join();
+        assertUpdateWithUnreadableVersionRecord();
+    }
+
+    @Test
+    void updatesCatalogThatIsAheadOfItsUnreadableVersionRecord() {
+        Catalog writer = new Catalog("g", store, firstLoop);
+        addTenant(writer, "first").join();
+        byte[] earlierRecord = store.get(VERSION_KEY).join().orElseThrow().body();
+        writer.updateCatalog((_, builder) -> builder.setMaxDeletedPolicyVersion(1))
+                .join();
+        store.put(VERSION_KEY, ByteBuffer.wrap(earlierRecord)).join();
+
+        assertUpdateWithUnreadableVersionRecord();
+    }
+
+    private void assertUpdateWithUnreadableVersionRecord() {
         try (Catalog catalog = new Catalog(
                 "g",
                 interceptVersionRecord(

@@ -306,7 +306,9 @@ public final class MergePlanner {
 
     public ShardCompaction requestCompaction(boolean isFull, long targetSequence) {
         Manifest manifest = shard.getManifest();
+        // The files get the tombstone of a partition drop with its flush.
         if (manifest.getFlushedSequence() >= targetSequence
+                && !shard.getApplier().hasUnflushedEdits()
                 && createPolicy().isCompacted(manifest.getFilesList(), targetSequence, isFull)) {
             return new ShardCompaction(targetSequence, true, "");
         }
