@@ -71,6 +71,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [Pool-related work on a node, and stored bytes](pool-work-on-nodes.md)
 - [Reservations and usage in the bucket](pool-records.md)
 - [Each step of a job against slow, hung and damaged parts](job-step-faults.md)
+- [Merges that outlive a partition drop](merges-across-drops.md)
 - [Staggered merges of key ranges](staggered-merges.md)
 - [Merges of runs yield while the store is slow](run-merge-throttle.md)
 - [Writes yield to queries on overloaded CPUs](write-throttle.md)

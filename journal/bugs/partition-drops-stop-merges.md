@@ -14,19 +14,11 @@ was 0.5 s.
 
 **Test:** `RepeatedDropTest.installsShortMergeBetweenDrops`, which failed without the fix, and `continuesDropsWhileQueuedMergeHasNoExecutor`.
 
-## Open: long merges
+## Long merges
 
-A merge that takes longer than both the pause and the interval of the drops never ends.
-`RepeatedDropTest.installsMergeThatIsLongerThanDropInterval` is an expected failure. A longer pause is no fix: the time of a drop would then
+A merge that took longer than both the pause and the interval of the drops never ended. It has no reproduction case. A longer pause is no fix: the time of a drop would then
 depend on the table's size, because each drop causes a rewrite of the files that it overlaps.
 
-The following design was traced through the code, but not built. It changes the rule that keeps removed rows from coming back, and needs more
-testing than was possible before the release.
+**Fix:** A started merge [outlives a partition drop](../merges-across-drops.md), and its outputs get the drop's tombstone.
 
-1. A drop fences no job. It appends its tombstone to a list of each job. All of a job's rows precede that tombstone, so it applies to the
-   outputs as it does to the inputs. A job that is planned before the flush starts with the unflushed tombstones.
-2. `ResultInstaller` adds the list to the outputs, both in the manifest swap and before `ShardTable.prepareInstall`.
-3. An edit replaces every `BaseFile` by a copy, so a `PreparedInstall` cannot be committed after it. The install must find its inputs by name, and
-   apply later tombstones in its catch-up. Preparing again would starve as merges do now.
-4. A flush removes no input of a job, unless all rows of all its inputs are dropped, which ends the job. A truncation and an added column still fence.
-5. The simulation needs the removal of step 2 as a safety rule.
+**Test:** `RepeatedDropTest.installsMergeThatIsLongerThanDropInterval`, which was an expected failure, `installsLongMergeBesideBurstsOfDrops`, and `MergeAcrossDropTest`. Four rules have removals.

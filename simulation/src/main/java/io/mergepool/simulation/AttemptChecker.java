@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import io.mergepool.executor.JobOwner;
 import io.mergepool.protocol.AttemptGrant;
 import io.mergepool.protocol.AttemptToken;
@@ -40,6 +41,8 @@ final class AttemptChecker {
     private final Set<String> completedJobIds = new HashSet<>();
     private final Multiset<String> acceptedOutputNames = HashMultiset.create();
     private final List<AcceptedResult> uninstalledResults = new ArrayList<>();
+    /** The files that partition drops have removed, which may be inputs of a job that is installed later. */
+    private final Set<String> droppedNames = new HashSet<>();
 
     AttemptChecker(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -155,18 +158,26 @@ final class AttemptChecker {
                 .toList());
         int installCount = 0;
         for (AcceptedResult result : List.copyOf(uninstalledResults.reversed())) {
-            if (!result.inputNames().isEmpty()
-                    && removedNames.containsAll(result.inputNames())
+            Set<String> liveInputNames = Sets.difference(result.inputNames(), droppedNames);
+            if (!liveInputNames.isEmpty()
+                    && removedNames.containsAll(liveInputNames)
                     && result.outputs().stream()
                             .allMatch(output -> addedNames.contains(output.getName()) || isDropped.test(output))) {
                 removedNames.removeAll(result.inputNames());
                 addedNames.removeAll(getNames(result.outputs()));
                 uninstalledResults.remove(result);
                 simulator.recordEvent("install", result.inputNames().toString());
+                if (liveInputNames.size() < result.inputNames().size()) {
+                    simulator.recordEvent("install without dropped input", "");
+                }
                 installCount++;
             }
         }
-        removedFiles.stream().filter(isDropped).forEach(file -> removedNames.remove(file.getName()));
+        removedFiles.stream()
+                .filter(isDropped)
+                .map(FileMetadata::getName)
+                .filter(removedNames::remove)
+                .forEach(droppedNames::add);
         simulator.checkInvariant(
                 removedNames.isEmpty() && addedNames.isEmpty(),
                 Invariant.AT_MOST_ONE_INSTALL_PER_INPUT,

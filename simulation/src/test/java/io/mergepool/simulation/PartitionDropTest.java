@@ -38,7 +38,7 @@ class PartitionDropTest {
         script.upsertRows(4, 2);
         script.simulator.waitForResult(script.commitPartitionDrop(day, requestId));
 
-        assertThat(attempt.reportResult().getIsAccepted()).isFalse();
+        assertThat(attempt.reportResult().getIsAccepted()).isEqualTo(!isTruncation);
         script.verifyRows();
     }
 

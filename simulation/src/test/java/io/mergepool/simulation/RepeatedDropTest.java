@@ -13,7 +13,6 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
 import io.mergepool.testsupport.DetectsRemoval;
-import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +75,8 @@ class RepeatedDropTest {
         while (simulator.loop.getNanoTime() < endNanos && !tryMerge(mergeDuration)) {
             simulator.advanceTime(POLL_INTERVAL);
         }
-        simulator.advanceTime(Duration.ofSeconds(1));
+        // The preparation is a background task, which the simulated node delays by up to 1.5 s.
+        simulator.advanceTime(Duration.ofSeconds(2));
         assertThat(script.getManifest().getLastRunId()).isPositive();
         assertThat(script.queryRows()).isEqualTo(script.expectedRows);
     }
@@ -102,11 +102,35 @@ class RepeatedDropTest {
         assertThat(dropCount).isBetween(1, 16);
     }
 
-    @DetectsRemoval(SafetyRule.TABLE_EDITS_PAUSE_FOR_MERGES)
+    @Test
     void installsShortMergeBetweenDrops() {
         repeatDrops(DROP_INTERVAL);
 
         assertMergeIsInstalled(Duration.ofSeconds(2), Duration.ofSeconds(30));
+    }
+
+    @DetectsRemoval(SafetyRule.TABLE_EDITS_PAUSE_FOR_MERGES)
+    void installsShortMergeWhileFlushesOfDropsOverlap() {
+        script.owner.backgroundDelay = () -> DROP_INTERVAL.multipliedBy(2);
+        repeatDrops(DROP_INTERVAL);
+
+        assertMergeIsInstalled(Duration.ofSeconds(2), Duration.ofSeconds(30));
+    }
+
+    @Test
+    void installsLongMergeBesideBurstsOfDrops() {
+        repeatDrops(DROP_INTERVAL);
+
+        script.waitUntil(() -> dropCount > 0);
+
+        long endNanos = simulator.loop.getNanoTime() + Duration.ofSeconds(30).toNanos();
+        while (simulator.loop.getNanoTime() < endNanos && !tryMerge(Duration.ofSeconds(40))) {
+            simulator.advanceTime(POLL_INTERVAL);
+        }
+
+        assertThat(simulator.runUntil(() -> script.getManifest().getLastRunId() > 0, Duration.ofSeconds(15)))
+                .isTrue();
+        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
     }
 
     @Test
@@ -133,8 +157,7 @@ class RepeatedDropTest {
         }
     }
 
-    @Test
-    @ExpectedFailure("Each drop restarts the table's merges, and waits at most 5 s for them")
+    @DetectsRemoval(SafetyRule.STARTED_MERGE_OUTLIVES_DROP)
     void installsMergeThatIsLongerThanDropInterval() {
         repeatDrops(Duration.ofSeconds(20));
 

@@ -47,8 +47,12 @@ class TableEditTest {
 
     @DetectsRemoval(SafetyRule.TABLE_EDIT_FENCES_JOBS)
     void fencesRunningMergeWithoutNewEpoch() {
-        verifyDropDuringMerge(0);
         verifyDropDuringMerge(ALL_DAYS);
+    }
+
+    @DetectsRemoval(SafetyRule.OUTPUTS_INHERIT_LATER_DROPS)
+    void installsRunningMergeWithoutDroppedRows() {
+        verifyDropDuringMerge(0);
     }
 
     private void verifyDropDuringMerge(int day) {
@@ -63,7 +67,9 @@ class TableEditTest {
         dropDay(day);
         script.upsertRows(4, 2);
 
-        assertThat(attempt.reportResult().getIsAccepted()).isFalse();
+        assertThat(attempt.reportResult().getIsAccepted()).isEqualTo(day != ALL_DAYS);
+        script.simulator.advanceTime(Duration.ofSeconds(1));
+        assertThat(script.getLiveNames().containsAll(attempt.getOutputNames())).isEqualTo(day != ALL_DAYS);
         assertThat(script.getManifest().getEpoch()).isEqualTo(epoch);
         script.verifyRows();
     }

@@ -199,6 +199,11 @@ public final class PreparedInstall implements AutoCloseable {
         releaseChangeLog = pins::releaseChangeLog;
     }
 
+    /** Returns the outputs as the manifest must list them. */
+    public List<FileMetadata> listOutputs() {
+        return outputFiles.stream().map(file -> file.metadata).toList();
+    }
+
     /** Returns whether the install is committed or abandoned. */
     public boolean isFinished() {
         return isFinished.get();

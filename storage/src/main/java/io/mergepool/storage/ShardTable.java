@@ -26,6 +26,7 @@ import io.mergepool.storage.memtable.Memtable;
 import io.mergepool.storage.scan.PageLoader;
 import io.mergepool.storage.visibility.ChangeLogEntry;
 import io.mergepool.storage.visibility.DeltaRowSearch;
+import io.mergepool.storage.visibility.PartitionVisibility;
 import io.mergepool.storage.visibility.RowReference;
 import io.mergepool.storage.visibility.Segment;
 import io.mergepool.storage.visibility.SequenceRanges;
@@ -255,6 +256,7 @@ public final class ShardTable implements AutoCloseable {
      * Downloads and opens the outputs of a merge and carries over the visibility of its inputs. Blocks, and changes
      * nothing. Installs with disjoint inputs may be prepared concurrently and committed in any order.
      *
+     * @param outputs have the tombstones of the partition drops since the merge began. {@code inputs} lacks the files that those removed
      * @throws MergepoolException CORRUPT_DATA if an output is damaged or the install would change the live row count
      */
     public PreparedInstall prepareInstall(List<FileMetadata> inputs, List<FileMetadata> outputs) {
@@ -269,6 +271,9 @@ public final class ShardTable implements AutoCloseable {
             outputs.forEach(cache::removeFile);
         }
         try (ShardSnapshot snapshot = acquireSnapshot()) {
+            outputFiles.replaceAll(file -> file.metadata.getDroppedPartitionsCount() == 0
+                    ? file
+                    : PartitionVisibility.applyTombstones(file, nextFileNumber.getAndIncrement()));
             PreparedInstall install = new PreparedInstall(snapshot, inputs, outputFiles);
             PageLoader.preloadPages(install.inputFiles, outputFiles);
             applyNewWrites(install);

@@ -9,7 +9,9 @@ import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.JobDescriptor;
 import io.mergepool.protocol.JobStatus;
 import io.mergepool.protocol.MergeSpecification;
+import io.mergepool.protocol.PartitionTombstone;
 import io.mergepool.shard.BucketLayout;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -98,6 +100,18 @@ public final class MergeJob {
     @Nullable
     Runnable commitInstall;
 
+    /** The slots with partition drops that this job has outlived. Each voids a preparation of its outputs. */
+    int survivedEditCount;
+
+    /** The flushed tombstones of those drops, which its outputs need. */
+    final List<PartitionTombstone> laterDrops = new ArrayList<>();
+
+    /** The inputs that those drops have removed from the manifest. */
+    final Set<String> removedInputNames = new HashSet<>();
+
+    /** Its result is accepted, and is prepared once the manifest has the table's edits. */
+    boolean isAwaitingFlush;
+
     JobDescriptor descriptor = JobDescriptor.getDefaultInstance();
     long submissionNanos;
     int submissionNumber;
@@ -147,6 +161,12 @@ public final class MergeJob {
     /** Returns whether this is a delta merge whose inputs no attempt has fixed yet. */
     boolean isExtensible() {
         return specification == null && isDeltaMerge();
+    }
+
+    List<FileMetadata> listLiveInputs() {
+        return inputs.stream()
+                .filter(input -> !removedInputNames.contains(input.getName()))
+                .toList();
     }
 
     /** Returns whether any input had one of {@code names}. */

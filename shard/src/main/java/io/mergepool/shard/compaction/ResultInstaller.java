@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,10 +76,10 @@ final class ResultInstaller {
         });
     }
 
-    /** Until the swap, other edits only add newer rows or rewrite other files, so this check stays true. */
+    /** Until the swap, other edits only add newer rows, rewrite other files or drop partitions, so this check stays true. */
     private Optional<String> findManifestConflict(MergeJob job, Checkpoint result) {
         List<FileMetadata> liveFiles = shard.getManifest().getFilesList();
-        if (!KeyRanges.getNames(liveFiles).containsAll(KeyRanges.getNames(job.inputs))
+        if (!KeyRanges.getNames(liveFiles).containsAll(KeyRanges.getNames(job.listLiveInputs()))
                 && SafetyRule.JOBS_INSTALL_DISJOINT_LIVE_INPUTS.isEnforced()) {
             return Optional.of("an input is no longer live");
         }
@@ -105,17 +106,25 @@ final class ResultInstaller {
                         checks.stream().flatMap(check -> check.join().stream()).findFirst());
     }
 
-    private void prepareOutputs(MergeJob job) {
-        if (!jobs.hasJob(job)) {
+    void prepareOutputs(MergeJob job) {
+        job.isAwaitingFlush = !job.isBulkSort()
+                && shard.getApplier().hasUnflushedEdits()
+                && SafetyRule.INSTALL_WAITS_FOR_FLUSH_OF_DROP.isEnforced();
+        if (!jobs.hasJob(job) || job.isAwaitingFlush) {
             return;
         }
+        int survivedEditCount = job.survivedEditCount;
+        BooleanSupplier isCurrent = () -> jobs.hasJob(job)
+                && (job.survivedEditCount == survivedEditCount || SafetyRule.DROP_VOIDS_PREPARED_INSTALL.isRemoved());
         long runId = ++lastRunId;
         boolean isSinglePartition = requireNonNull(job.specification).getSplitByPartition();
-        List<FileMetadata> inputs = job.inputs;
+        List<FileMetadata> inputs = job.listLiveInputs();
         List<FileMetadata> outputs = job.checkpoint.getOutputsList().stream()
                 .map(output -> output.toBuilder()
                         .setRunId(runId)
                         .setIsSinglePartition(isSinglePartition)
+                        .addAllDroppedPartitions(
+                                SafetyRule.OUTPUTS_INHERIT_LATER_DROPS.isEnforced() ? job.laterDrops : List.of())
                         .build())
                 .toList();
         if (job.isBulkSort()) {
@@ -138,7 +147,7 @@ final class ResultInstaller {
         context.handleResult(
                 context.computeInBackground(() -> shard.getTable().prepareInstall(inputs, outputs)),
                 prepared -> shard.getBulkPreparer().runAfterPrefetch(() -> {
-                    if (jobs.hasJob(job)) {
+                    if (isCurrent.getAsBoolean()) {
                         job.times.prepareEndNanos = context.loop.getNanoTime();
                         job.commitInstall = () -> {
                             if (!prepared.isFinished()) {
@@ -147,14 +156,16 @@ final class ResultInstaller {
                         };
                         shard.getManifestWriter()
                                 .editManifest(
-                                        manifest -> replaceFiles(manifest, inputs, outputs, runId),
+                                        manifest -> replaceFiles(manifest, inputs, prepared.listOutputs(), runId),
                                         () -> publishOutputs(job, prepared));
                     } else {
                         prepared.close();
+                        prepareOutputs(job);
                     }
                 }),
                 error -> {
-                    if (!jobs.hasJob(job)) {
+                    if (!isCurrent.getAsBoolean()) {
+                        prepareOutputs(job);
                         return;
                     }
                     LOGGER.warn("Cannot prepare the outputs of {}", jobs.describeJob(job), error);

@@ -68,6 +68,7 @@ public final class ShardJobs {
     private final Backlog backlog;
     private final MergePlanner planner;
     private final ResultInstaller installer;
+    private final JobTableEdits tableEdits;
     private final RowTracer rowTracer;
     private final Map<String, MergeJob> jobs = new LinkedHashMap<>();
     /** Running attempts, and fenced ones that may still be reading or uploading. */
@@ -81,11 +82,16 @@ public final class ShardJobs {
         this.backlog = backlog;
         this.planner = new MergePlanner(context, shard, this, backlog, directory.stagger);
         this.installer = new ResultInstaller(context, shard, this);
+        this.tableEdits = new JobTableEdits(shard, this, installer);
         this.rowTracer = new RowTracer(context.metrics.installLatency, context.loop::getNanoTime);
     }
 
     public RowTracer getRowTracer() {
         return rowTracer;
+    }
+
+    public JobTableEdits getTableEdits() {
+        return tableEdits;
     }
 
     public MergePlanner getPlanner() {
@@ -383,6 +389,7 @@ public final class ShardJobs {
     }
 
     public void handleTick() {
+        tableEdits.removeWaitingJobsWithDroppedInputs();
         for (MergeJob job : List.copyOf(jobs.values())) {
             expireAttempt(job);
             if (isSuspended(job) && context.loop.getNanoTime() - job.retryNanos >= 0) {
@@ -534,26 +541,6 @@ public final class ShardJobs {
                         .toList());
         List.copyOf(jobs.values()).forEach(this::removeJob);
         directory.stagger.setRanges(shard.getTenantName(), shard.getId(), List.of());
-    }
-
-    /**
-     * Fences the merges of live files whose install is not yet queued. Returns the task that commits the other installs to the
-     * table, which must precede the table edit. It need not wait for their swaps, because an install changes no answer.
-     */
-    public Runnable fenceJobsForTableEdit() {
-        planner.recordTableEdit();
-        List<Runnable> commits = new ArrayList<>();
-        for (MergeJob job : List.copyOf(jobs.values())) {
-            if (job.commitInstall != null) {
-                commits.add(job.commitInstall);
-            } else if (!job.isBulkSort() && SafetyRule.TABLE_EDIT_FENCES_JOBS.isEnforced()) {
-                removeJob(job);
-                shard.getCollector().requestSweep();
-            }
-        }
-        return SafetyRule.QUEUED_INSTALL_PRECEDES_TABLE_EDIT.isEnforced()
-                ? () -> commits.forEach(Runnable::run)
-                : () -> {};
     }
 
     String describeJob(MergeJob job) {

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 /**
  * Adds a change of a whole table to the open slot, as one entry for each of its shards. An entry needs neither credit nor an
  * owner: the log keeps it until an owner of the shard has applied and flushed it. In place of credit, a table's edits are paced
- * while its owners are behind. Each edit fences the table's merges, so a burst of edits is also followed by a pause for those.
+ * while its owners are behind. No merge is planned or installed until an edit is flushed, so a burst of edits is also followed by a pause for those.
  * Leader loop only.
  */
 final class TableEditLogger {

@@ -7,11 +7,13 @@ import io.mergepool.common.SafetyRule;
 import io.mergepool.format.TableSchema;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.LogEntry;
+import io.mergepool.protocol.PartitionRange;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.ownership.OwnedShard;
 import io.mergepool.shard.wal.Commit;
 import io.mergepool.shard.wal.LogPosition;
 import io.mergepool.shard.wal.ShardLog;
+import io.mergepool.shard.wal.TableEdits;
 import io.mergepool.storage.StateHistory;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -102,8 +104,9 @@ public final class LogApplier implements ShardLog.Subscriber {
         return unflushedEditCount > 0;
     }
 
-    /** Records that the manifest has {@code editCount} more table edits, which have removed {@code removedFiles} from it. */
-    void handleFlushedEdits(int editCount, List<FileMetadata> removedFiles) {
+    /** Records that the manifest has {@code edits}, which have removed {@code removedFiles} from it. */
+    void handleFlushedEdits(TableEdits edits, List<FileMetadata> removedFiles) {
+        shard.getJobs().getTableEdits().recordFlushedDrops(edits.tombstones(), removedFiles);
         context.handleResult(
                 CompletableFuture.runAsync(
                         () -> {
@@ -112,7 +115,10 @@ public final class LogApplier implements ShardLog.Subscriber {
                             }
                         },
                         shard::executeSerially),
-                _ -> unflushedEditCount -= editCount);
+                _ -> {
+                    unflushedEditCount -= edits.getCount();
+                    shard.getJobs().getTableEdits().resumeInstalls();
+                });
     }
 
     public long getLastWriteNanos() {
@@ -203,9 +209,17 @@ public final class LogApplier implements ShardLog.Subscriber {
         }
         if (delivery.tableEditCount > 0) {
             unflushedEditCount += delivery.tableEditCount;
-            delivery.commitInstalls = shard.getJobs().fenceJobsForTableEdit();
+            delivery.commitInstalls = shard.getJobs()
+                    .getTableEdits()
+                    .fenceJobs(batches.stream().filter(ShardLog::isTableEdit).allMatch(LogApplier::isPartitionDrop));
             runAfterDeliveries(() -> {});
         }
+    }
+
+    /** Returns false for a truncation, which has no range. */
+    private static boolean isPartitionDrop(LogEntry entry) {
+        return entry.getKind() == LogEntry.Kind.DROP_PARTITIONS
+                && !entry.getPartitions().equals(PartitionRange.getDefaultInstance());
     }
 
     private void addDelivery(Delivery delivery) {

@@ -436,12 +436,12 @@ public final class ShardFlusher {
             // The files of an ended reservation are garbage.
             shard.getCollector().requestSweep();
         }
-        int editCount = TableEdits.collectEdits(flushingCommits).getCount();
+        TableEdits edits = TableEdits.collectEdits(flushingCommits);
         shard.getJobs().getRowTracer().recordFlush(shard.getManifest().getFlushedSequence(), flushStartNanos);
-        if (editCount > 0) {
+        if (edits.getCount() > 0) {
             shard.getJobs().getRowTracer().discardFlushedRows();
             shard.getCollector().addCandidates(KeyRanges.getNames(droppedFiles));
-            shard.getApplier().handleFlushedEdits(editCount, droppedFiles);
+            shard.getApplier().handleFlushedEdits(edits, droppedFiles);
         }
         // The manifest's delta files are counted by the shard.
         flushingCommits.forEach(

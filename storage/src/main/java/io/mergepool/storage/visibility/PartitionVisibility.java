@@ -11,6 +11,7 @@ import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.PartitionRange;
+import io.mergepool.protocol.PartitionTombstone;
 import io.mergepool.protocol.Versioning;
 import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.storage.file.BaseFile;
@@ -100,17 +101,43 @@ public final class PartitionVisibility {
 
     /** Returns, by name, how each base file of {@code snapshot} overlaps {@code range}. */
     public static Map<String, Overlap> computeFileOverlaps(ShardSnapshot snapshot, PartitionRange range) {
-        PartitionRanges ranges = new PartitionRanges(snapshot.schema);
-        int columnIndex = snapshot.schema.partitionColumnIndex().orElseThrow();
         Map<String, Overlap> overlaps = new HashMap<>();
-        for (BaseFile file : snapshot.fileSet.files) {
-            IntStream.range(0, file.reader.getRowGroupCount())
-                    .mapToObj(groupIndex ->
-                            file.readWithRetry(() -> file.reader.getRowGroupStatistics(columnIndex, groupIndex)))
-                    .map(statistics -> ranges.computeOverlap(range, statistics.min(), statistics.max()))
-                    .reduce((left, right) -> left == right ? left : Overlap.SOME)
-                    .ifPresent(overlap -> overlaps.put(file.metadata.getName(), overlap));
-        }
+        snapshot.fileSet.files.forEach(file -> overlaps.put(file.metadata.getName(), computeOverlap(file, range)));
         return overlaps;
+    }
+
+    private static Overlap computeOverlap(BaseFile file, PartitionRange range) {
+        PartitionRanges ranges = new PartitionRanges(file.schema);
+        int columnIndex = file.schema.partitionColumnIndex().orElseThrow();
+        return IntStream.range(0, file.reader.getRowGroupCount())
+                .mapToObj(groupIndex ->
+                        file.readWithRetry(() -> file.reader.getRowGroupStatistics(columnIndex, groupIndex)))
+                .map(statistics -> ranges.computeOverlap(range, statistics.min(), statistics.max()))
+                .reduce((left, right) -> left == right ? left : Overlap.SOME)
+                .orElse(Overlap.SOME);
+    }
+
+    /**
+     * Replaces {@code file}, which no snapshot has yet, with a copy in which the rows of its partition tombstones are hidden. The copy
+     * lacks the tombstones that cover none of its rows, because each would cause a rewrite. Closes {@code file} unless it fails.
+     */
+    public static BaseFile applyTombstones(BaseFile file, int fileNumber) {
+        List<PartitionTombstone> tombstones = file.metadata.getDroppedPartitionsList().stream()
+                .filter(tombstone -> computeOverlap(file, tombstone.getPartitions()) != Overlap.NONE)
+                .toList();
+        for (int pageIndex = 0; pageIndex < file.reader.getPageCount() && !tombstones.isEmpty(); pageIndex++) {
+            int startRow = file.reader.getPageStartRow(pageIndex);
+            findDroppedRows(file, pageIndex).stream().forEach(rowInPage -> file.hideRow(startRow + rowInPage));
+        }
+        BaseFile copy = file.createCopy(
+                file.metadata.toBuilder()
+                        .clearDroppedPartitions()
+                        .addAllDroppedPartitions(tombstones)
+                        .build(),
+                file.schema,
+                fileNumber);
+        copy.copyVisibleBits(file);
+        file.close();
+        return copy;
     }
 }
