@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 @Timeout(120)
 @SlowTest
@@ -65,6 +66,27 @@ class DrainTest {
         assertThat(node.isDrained()).isTrue();
         assertThat(readStatus(node).getIsDraining()).isTrue();
         assertThatThrownBy(() -> group.drainNode("a")).hasMessageContaining("only member");
+    }
+
+    @Test
+    void isolatesDrainedNodeThatCannotReachMember(@TempDir Path otherDirectory) throws Exception {
+        try (TestGroup otherGroup = new TestGroup(otherDirectory)) {
+            StorageNode member = otherGroup.createNode(
+                    "a", CommandLine.populateCommand(new ListenerOptions(), "--advertised-host=127.0.0.2"), 1000);
+            member.start(false);
+            StorageNode drainedNode = otherGroup.createNode("b", new ListenerOptions(), 1000);
+            drainedNode.start(true);
+            while (!drainedNode.isReady()) {
+                Thread.sleep(10);
+            }
+
+            while (drainedNode.isReady()) {
+                Thread.sleep(10);
+            }
+
+            assertThat(drainedNode.getTermination()).isNotDone();
+            assertThat(member.isReady()).isTrue();
+        }
     }
 
     @Test

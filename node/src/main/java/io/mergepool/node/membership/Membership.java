@@ -59,6 +59,7 @@ public final class Membership implements AutoCloseable {
             Thread.ofPlatform().name("membership").daemon().unstarted(this::runLoop);
     private volatile boolean hasLeft;
     private volatile boolean isReady;
+    private volatile boolean isIsolated;
     private volatile boolean hasShortLease;
     private CompletableFuture<?> removal = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> linkUpdate = CompletableFuture.completedFuture(null);
@@ -86,8 +87,7 @@ public final class Membership implements AutoCloseable {
     public void joinGroup(boolean isDrained) {
         catalog.addChangeListener(snapshot -> {
             snapshot.findMember(self.getNodeName()).filter(this::isSelf).ifPresent(member -> {
-                host.setIsolated(
-                        !snapshot.getBrokenLinks().listConnectedMembers().contains(member));
+                setIsolated(!snapshot.getBrokenLinks().listConnectedMembers().contains(member));
             });
             wakeUps.release();
         });
@@ -105,6 +105,11 @@ public final class Membership implements AutoCloseable {
         thread.start();
     }
 
+    private synchronized void setIsolated(boolean newIsIsolated) {
+        isIsolated = newIsIsolated;
+        host.setIsolated(newIsIsolated);
+    }
+
     public boolean hasLeftGroup() {
         return hasLeft;
     }
@@ -115,7 +120,7 @@ public final class Membership implements AutoCloseable {
 
     /** Returns whether the node has served its share of the shards since it joined, and is not isolated now. */
     public boolean isReady() {
-        return isReady && !catalog.getSnapshot().getBrokenLinks().isIsolated(self.getNodeId());
+        return isReady && !isIsolated;
     }
 
     /**
@@ -295,11 +300,19 @@ public final class Membership implements AutoCloseable {
     private void reportBrokenLinks() {
         CatalogSnapshot snapshot = catalog.getSnapshot();
         List<GroupMember> otherMembers = new ArrayList<>(snapshot.getMessage().getMembersList());
-        if (!otherMembers.removeIf(this::isSelf) || System.nanoTime() - nextProbeNanos < 0) {
+        boolean isMember = otherMembers.removeIf(this::isSelf);
+        if (System.nanoTime() - nextProbeNanos < 0) {
             return;
         }
         nextProbeNanos = System.nanoTime() + LinkMonitor.PROBE_INTERVAL.toNanos();
         Set<String> unreachableNodeIds = linkMonitor.runRound(otherMembers);
+        if (!isMember) {
+            // The catalog has no link reports of other nodes. Such a node would replace a leader that only it cannot
+            // reach.
+            setIsolated(snapshot.getBrokenLinks().listConnectedMembers().stream()
+                    .anyMatch(member -> unreachableNodeIds.contains(member.getNodeId())));
+            return;
+        }
         boolean isIsolationDue = isolationDebouncer.runRound(snapshot.getMessage());
         // The updates are not awaited, because notifying an unreachable member takes a timeout.
         if (!linkUpdate.isDone()) {
