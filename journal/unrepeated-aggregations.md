@@ -100,3 +100,38 @@ Writes have not become slower in this test. Both commits miss the 10% promise.
 ## Second evaluation, at 9ef474eb
 
 Question for separate machines: does the promise hold after the changes of 0.3.0, 0.4.0 and the work on the sale? Ten pairs on one machine take 90 minutes and share its disk, so each pair gets a machine of 8 cores. One more machine profiles both arms.
+
+The options were the defaults, on AMD EPYC machines whose hosts withheld 180 to 1,140 CPU-seconds in 26 minutes. None of 1.97M checked answers was wrong. Cells are as above.
+
+| Class | Baseline p99, ms | Pool killed | Unresponsive | Saturated | Continuous installs | Control: second baseline |
+|---|---|---|---|---|---|---|
+| Write | 81 | 0.99 (1.01) | 1.00 (1.02) | 1.02 (1.04) | 1.00 (1.00) | 0.99 (1.00) |
+| Lookup | 9.9 | 0.99 (1.06) | 1.02 (1.05) | 0.99 (1.05) | 1.02 (1.07) | 1.01 (1.07) |
+| Range scan | 11.6 | 1.03 (1.09) | 0.99 (1.03) | 1.02 (1.09) | 1.05 (1.096) | 1.00 (1.05) |
+| Aggregate | 11.7 | **1.07 (1.14)** | 1.06 (1.096) | 1.01 (1.06) | **1.08 (1.13)** | 0.97 (1.02) |
+| Group-by | 12.1 | **1.04 (1.12)** | **1.07 (1.104)** | 1.02 (1.07) | 1.05 (1.097) | 0.99 (1.05) |
+| Unrepeated aggregate | 18.5 | **1.18 (1.37)** | **1.05 (1.15)** | **1.05 (1.16)** | **1.08 (1.20)** | 0.96 (1.04) |
+| Unrepeated group-by | 31.8 | **1.16 (1.35)** | **1.04 (1.24)** | **1.09 (1.22)** | **1.14 (1.30)** | 0.96 (1.07) |
+
+**The benchmark did not pass.** Of 28 comparisons, 16 passed, 12 were inconclusive and none failed. One baseline's lookup p99 was 58 ms (limit 50). The second baseline passed, and the slowed one did not. The
+method's ten further pairs were not run, because three ratios were above 1.10.
+
+### The cause
+
+In the profile of one window, the query threads of both arms had the same samples to within 2%, so hidden rows are no longer the largest cause. A node allocates 110 MB/s. A collection starts about every 20 s, and
+lasts 0.4 to 1.7 s, which is 2 to 7% of the time. Its thread has five times the weight of a query thread, and the slowest 1% of the queries fit into those periods. The treatment's young collections took 680 ms of CPU in 34 s, against 410 ms,
+because its new rows survive several of them.
+
+So `pool_killed` ran again on the same ten machines, after `renice -n 19` for the collector's and compiler's threads of both arms:
+
+| Class | Defaults: baseline p99 in ms, ratio (upper limit) | Nice value 19 |
+|---|---|---|
+| Write | 81, 0.99 (1.01) | 75, 0.99 (1.00) |
+| Lookup | 9.9, 0.99 (1.06) | 9.3, 0.99 (1.03) |
+| Range scan | 11.6, 1.03 (1.09) | 10.9, 1.04 (1.08) |
+| Aggregate | 11.7, **1.07 (1.14)** | 11.0, 1.03 (1.08) |
+| Group-by | 12.1, **1.04 (1.12)** | 11.1, 1.01 (1.05) |
+| Unrepeated aggregate | 18.5, **1.18 (1.37)** | 16.5, 1.04 (1.09) |
+| Unrepeated group-by | 31.8, **1.16 (1.35)** | 25.4, **1.09 (1.18)** |
+
+That removes most of the difference, and does not slow the baseline. The two runs were not alternated, and the two kinds of thread were not separated.
