@@ -70,6 +70,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [The scheduler at ten times the design scale](scheduler-scale.md)
 - [Pool-related work on a node, and stored bytes](pool-work-on-nodes.md)
 - [Reservations and usage in the bucket](pool-records.md)
+- [Which nodes the scheduler expects](expected-nodes.md)
 - [Each step of a job against slow, hung and damaged parts](job-step-faults.md)
 - [Merges that outlive a partition drop](merges-across-drops.md)
 - [Staggered merges of key ranges](staggered-merges.md)

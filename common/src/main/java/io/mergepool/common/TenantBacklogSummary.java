@@ -39,6 +39,10 @@ public record TenantBacklogSummary(
         Cause(String description) {
             this.description = description;
         }
+
+        public String getDescription() {
+            return description;
+        }
     }
 
     /**
@@ -85,6 +89,11 @@ public record TenantBacklogSummary(
                 backlog.getIsRefusingWrites() ? 1 : 0,
                 cause,
                 failureCause);
+    }
+
+    /** Returns whether the owner withholds {@code job} from the pool, because its attempts have failed. */
+    public static boolean hasJobFailed(JobStatus job) {
+        return job.getState() == JobStatus.State.QUARANTINED || job.getState() == JobStatus.State.BACKOFF;
     }
 
     public static Cause classifyJob(JobStatus job) {

@@ -196,9 +196,9 @@ final class StorageNode implements Incarnation {
                 .formatted(
                         settings.storeLocation().getBucket(),
                         snapshot.getMessage().getGroupId())));
-        catalog.addChangeListener(snapshot -> snapshot.getMessage()
-                .getTenantsList()
-                .forEach(tenant -> jobQueue.updateTenantPolicy(tenant.getPolicy())));
+        catalog.addChangeListener(snapshot -> jobQueue.setTenantPolicies(snapshot.getMessage().getTenantsList().stream()
+                .map(CatalogTenant::getPolicy)
+                .toList()));
         PeerIdentity identity = new PeerIdentity(host.getNodeId(), host::checkLeaseExists);
         peers = new Peers(
                 (peerId, peerAddress) -> new RemoteShardOwner(

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -160,6 +161,21 @@ public final class PoolJobQueue implements JobQueue, AutoCloseable {
         });
     }
 
+    /** Updates the policies of all the group's tenants, and reports those that have none here as deleted. */
+    public void setTenantPolicies(List<TenantPolicy> allPolicies) {
+        allPolicies.forEach(this::updateTenantPolicy);
+        Set<String> tenantNames =
+                allPolicies.stream().map(TenantPolicy::getTenantName).collect(Collectors.toSet());
+        loop.execute(() -> {
+            for (String tenantName : List.copyOf(policies.keySet())) {
+                if (!tenantNames.contains(tenantName)) {
+                    policies.remove(tenantName);
+                    markChanged(changedTenantNames, tenantName);
+                }
+            }
+        });
+    }
+
     @Override
     public void close() {
         loop.execute(link::close);
@@ -207,6 +223,8 @@ public final class PoolJobQueue implements JobQueue, AutoCloseable {
             TenantPolicy policy = policies.get(tenantName);
             if (policy != null) {
                 update.addPolicies(policy);
+            } else {
+                update.addDeletedTenantNames(tenantName);
             }
             DeferredJobs deferredJobs = deferredJobsByTenant.get(tenantName);
             if (deferredJobs != null) {
@@ -313,7 +331,14 @@ public final class PoolJobQueue implements JobQueue, AutoCloseable {
         public NodeUpdate createHeartbeat() {
             NodeUpdate.Builder heartbeat = NodeUpdate.newBuilder().setIsHeartbeat(true);
             if (link.isConnected()) {
-                heartbeat.mergeFrom(takeUpdate()).setStatus(truncateStatus(statusSupplier.get()));
+                NodeStatus status = statusSupplier.get();
+                long failedJobCount = status.getJobsList().stream()
+                        .filter(TenantBacklogSummary::hasJobFailed)
+                        .count();
+                heartbeat
+                        .mergeFrom(takeUpdate())
+                        .setStatus(truncateStatus(status))
+                        .setFailedJobCount((int) failedJobCount);
             }
             return heartbeat.build();
         }
@@ -342,10 +367,12 @@ public final class PoolJobQueue implements JobQueue, AutoCloseable {
                     changedJobIds.add(job.getJobId());
                 }
             }
-            for (String tenantName : deferredJobsByTenant.keySet()) {
-                changedTenantNames.add(tenantName);
-                scheduleRetry(tenantName, MIN_JOBS_PER_RETRY, RETRY_BATCH_INTERVAL);
-            }
+            deferredJobsByTenant.forEach((tenantName, deferredJobs) -> {
+                if (!deferredJobs.isEmpty()) {
+                    changedTenantNames.add(tenantName);
+                    scheduleRetry(tenantName, MIN_JOBS_PER_RETRY, RETRY_BATCH_INTERVAL);
+                }
+            });
             isResendingJobs = wasConnected;
             wasConnected = true;
             scheduleFlush();

@@ -27,8 +27,8 @@ import io.mergepool.scheduler.relay.RelaySession;
 import io.mergepool.scheduler.session.ExecutorRegistry;
 import io.mergepool.scheduler.session.ExecutorSession;
 import io.mergepool.scheduler.session.GroupLabels;
-import io.mergepool.scheduler.session.LostNodes;
 import io.mergepool.scheduler.session.NodeAdmission;
+import io.mergepool.scheduler.session.NodeRoster;
 import io.mergepool.scheduler.session.NodeSession;
 import io.mergepool.scheduler.session.PeerConnector;
 import io.mergepool.scheduler.session.PeerSession;
@@ -42,7 +42,6 @@ import io.mergepool.scheduler.share.RecoveryPeriod;
 import io.mergepool.scheduler.share.SlotAssignment;
 import io.mergepool.scheduler.share.Tenant;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -78,7 +77,7 @@ public final class Scheduler implements PeerConnector, PoolRecords.Term, AutoClo
     private final ExecutorProvider provider;
     private final JobRegistry jobs;
     private final ExecutorRegistry executors = new ExecutorRegistry();
-    private final LostNodes lostNodes = new LostNodes();
+    private final NodeRoster roster;
     private final GroupLabels groupLabels = new GroupLabels();
     private final NodeAdmission admission;
     private final RecoveryPeriod recovery;
@@ -105,6 +104,7 @@ public final class Scheduler implements PeerConnector, PoolRecords.Term, AutoClo
         this.provider = provider;
         this.recovery = new RecoveryPeriod(loop.getNanoTime());
         this.usage = new UsageMeter(loop);
+        this.roster = new NodeRoster(loop);
         this.admission = new NodeAdmission(loop);
         this.fairShare = new FairShare(config.preemptionDelay(), loop.getNanoTime());
         this.jobs = new JobRegistry(loop, config.defaultMaxQueuedJobCount(), sessionsWithDirective::add, executors);
@@ -179,25 +179,13 @@ public final class Scheduler implements PeerConnector, PoolRecords.Term, AutoClo
     }
 
     public PoolSummary getSummary() {
-        Collection<Tenant> tenants = jobs.getTenants();
-        return PoolSummary.newBuilder()
+        return PoolSummaries.summarizeJobs(jobs, nodeSessions, tickCount)
                 .setNodeCount(nodeSessions.size())
                 .setExecutorCount(executors.getActiveCount())
                 .setSlotCount(executors.getActiveSlotCount())
-                .setRunningJobCount(
-                        tenants.stream().mapToInt(Tenant::getRunningCount).sum())
-                .setHeldSlotCount(
-                        tenants.stream().mapToDouble(Tenant::getHeldSlots).sum())
-                .setQueuedJobCount(
-                        tenants.stream().mapToInt(Tenant::getQueuedCount).sum())
-                .setDeferredJobCount(
-                        tenants.stream().mapToInt(Tenant::getDeferredCount).sum())
                 .setDesiredExecutorCount(autoscaler.getDesiredExecutorCount(loop.getNanoTime()))
                 .setAssignmentCount(getAssignmentCount())
                 .setPreemptionCount(preemptionCount)
-                .setRefusalCount(jobs.getRefusalCount())
-                .setFailingJobCount(jobs.getFailingJobCount())
-                .setFailureCause(jobs.getFailureCause())
                 .build();
     }
 
@@ -221,16 +209,18 @@ public final class Scheduler implements PeerConnector, PoolRecords.Term, AutoClo
         return executors.getExecutors().stream().map(ExecutorSession::getStatus).toList();
     }
 
-    /** Returns the latest status of each node that has sent one. */
-    public List<NodeStatus> listNodes() {
+    /** Returns the latest status of each node that has sent one, and for which {@link NodeSession#isSilent} is {@code isSilent}. */
+    public List<NodeStatus> listNodes(boolean isSilent) {
         return nodeSessions.stream()
+                .filter(node -> node.isSilent(tickCount) == isSilent)
                 .map(NodeSession::getLabeledStatus)
                 .filter(status -> !status.getNodeName().isEmpty())
                 .toList();
     }
 
-    public List<String> listLostNodeNames() {
-        return lostNodes.listNames(loop.getNanoTime());
+    @Override
+    public NodeRoster getRoster() {
+        return roster;
     }
 
     /** Returns the dashboard URLs of the standbys that answer. */
@@ -243,13 +233,7 @@ public final class Scheduler implements PeerConnector, PoolRecords.Term, AutoClo
 
     /** Returns the first {@code maxJobsPerTenant} jobs of each tenant's queue. */
     public List<JobDescriptor> listQueuedJobs(int maxJobsPerTenant) {
-        return jobs.getTenantsWithQueuedJobs().stream()
-                .flatMap(tenant -> tenant.queues.stream()
-                        .flatMap(queue -> queue.jobs.stream().limit(maxJobsPerTenant))
-                        .sorted(Job.QUEUE_ORDER)
-                        .limit(maxJobsPerTenant))
-                .map(job -> job.descriptor)
-                .toList();
+        return jobs.listQueuedJobs(maxJobsPerTenant);
     }
 
     /** Ends the term and every stream. Running attempts continue. */
@@ -279,6 +263,7 @@ public final class Scheduler implements PeerConnector, PoolRecords.Term, AutoClo
             return;
         }
         update.getPoliciesList().forEach(policy -> jobs.updatePolicy(node, policy));
+        update.getDeletedTenantNamesList().forEach(tenantName -> jobs.removePolicy(node, tenantName));
         update.getWithdrawnJobIdsList().forEach(jobId -> jobs.withdrawJob(node, jobId));
         Set<String> runningJobIds = Set.copyOf(update.getRunningJobIdsList());
         for (JobDescriptor submittedJob : update.getSubmittedJobsList()) {
@@ -294,7 +279,8 @@ public final class Scheduler implements PeerConnector, PoolRecords.Term, AutoClo
         update.getDeferredDemandsList().forEach(demand -> jobs.updateDeferredDemand(node, demand));
         if (update.hasStatus()) {
             node.status = update.getStatus();
-            lostNodes.recordStatus(node.status);
+            node.failedJobCount = update.getFailedJobCount();
+            roster.recordStatus(node);
         }
         if (isRegistration) {
             admission.addNode(node);
@@ -408,7 +394,7 @@ public final class Scheduler implements PeerConnector, PoolRecords.Term, AutoClo
             node.closeStream(cause);
             nodesBySenderId.remove(node.senderId, node);
             jobs.removeNode(node);
-            lostNodes.recordDisconnection(node.status, loop.getNanoTime());
+            roster.recordDisconnection(node);
             groupLabels.removeNode(node).forEach(other -> closeNode(other, "The group's label has changed"));
         }
     }

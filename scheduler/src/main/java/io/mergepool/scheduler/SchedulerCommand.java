@@ -162,6 +162,7 @@ public final class SchedulerCommand implements Callable<Integer> {
                                     tls.isEnabled() ? "https" : "http",
                                     listener.getAdvertisedAddress(statusServer.getPort())),
                     secrets);
+            server.setStoreFailureSupplier(store.getHealth()::findAnyFailure);
             server.setTermListener(records::setTerm);
             records.start();
             leaseLoop.execute(election::start);

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +32,7 @@ public final class SchedulerHost {
     private volatile Runnable readinessListener = () -> {};
     private volatile Consumer<String> leaderExitListener = _ -> {};
     private volatile Consumer<Optional<PoolRecords.Term>> termListener = _ -> {};
+    private volatile Supplier<Optional<String>> storeFailureSupplier = Optional::empty;
     /** Confined to the event loop. */
     private @Nullable RelayLink relayLink;
 
@@ -66,6 +68,10 @@ public final class SchedulerHost {
 
     void setTermListener(Consumer<Optional<PoolRecords.Term>> listener) {
         termListener = listener;
+    }
+
+    void setStoreFailureSupplier(Supplier<Optional<String>> supplier) {
+        storeFailureSupplier = supplier;
     }
 
     String getDashboardUrl() {
@@ -162,8 +168,21 @@ public final class SchedulerHost {
         return current;
     }
 
+    /** Says why this scheduler is not active, unless it reaches one that is. Must run on the event loop. */
     MergepoolException createStandbyError(ErrorCode code) {
-        return new MergepoolException(code, "Scheduler " + name + " is the standby");
+        Relay relay = relayLink == null ? null : relayLink.findReadyRelay();
+        if (relay != null && !relay.isLate()) {
+            return new MergepoolException(code, "Scheduler " + name + " is the standby");
+        }
+        String cause = storeFailureSupplier
+                .get()
+                .map(failure -> "The election needs the object store, which fails: " + failure)
+                .orElse(
+                        relayLink == null
+                                ? "It is waiting for the leadership lease in the object store"
+                                : "The holder of the leadership lease does not answer at " + relayLink.getAddress());
+        return new MergepoolException(
+                code, "No scheduler is active, as far as the standby %s can tell. %s".formatted(name, cause));
     }
 
     private void closeRelayLink() {

@@ -15,6 +15,7 @@ import io.mergepool.scheduler.records.PoolRecords;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A scheduler's gRPC listener. It starts as the standby. Thread-safe. */
 public final class SchedulerServer implements AutoCloseable {
@@ -76,6 +77,11 @@ public final class SchedulerServer implements AutoCloseable {
     /** {@code listener} runs on the event loop when a term starts or ends. */
     void setTermListener(Consumer<Optional<PoolRecords.Term>> listener) {
         host.setTermListener(listener);
+    }
+
+    /** {@code supplier} returns why requests to the object store fail, if they do. It must be thread-safe. */
+    void setStoreFailureSupplier(Supplier<Optional<String>> supplier) {
+        host.setStoreFailureSupplier(supplier);
     }
 
     /** Registers the metrics and the dashboard. */

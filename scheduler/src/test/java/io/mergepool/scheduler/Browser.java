@@ -95,6 +95,23 @@ final class Browser implements AutoCloseable, WebSocket.Listener {
         return text;
     }
 
+    /** Returns once the dashboard has rendered a refresh that began after this call. */
+    void waitForRefresh() throws Exception {
+        // Each refresh ends by scheduling the next, and the first may have begun already.
+        callMethod("Runtime.evaluate", Map.of("awaitPromise", true, "expression", """
+                new Promise((resolve) => {
+                  let refreshCount = 0;
+                  const schedule = setTimeout;
+                  window.setTimeout = (task, delayMillis) => {
+                    if (++refreshCount === 2) {
+                      window.setTimeout = schedule;
+                      resolve();
+                    }
+                    return schedule(task, delayMillis);
+                  };
+                })"""));
+    }
+
     JsonNode callMethod(String method, Map<String, Object> parameters) throws Exception {
         socket.sendText(mapper.writeValueAsString(Map.of("id", 1, "method", method, "params", parameters)), true)
                 .get();

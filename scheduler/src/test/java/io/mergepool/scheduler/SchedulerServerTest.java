@@ -41,6 +41,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
@@ -200,6 +201,9 @@ class SchedulerServerTest {
         try (Browser browser = new Browser(directory)) {
             browser.openPage(createUrl("/dashboard"));
             assertThat(browser.waitForText("invalid admin token")).doesNotContain("node-1");
+            browser.evaluateScript("token.value = 'pass\u2019word'; token.form.requestSubmit()");
+            browser.waitForRefresh();
+            assertThat(browser.waitForText("No current data")).contains("invalid admin token");
             browser.evaluateScript("token.value = '%s'; token.form.requestSubmit()".formatted(secrets.adminToken()));
 
             assertThat(browser.waitForText("node-1"))
@@ -242,12 +246,90 @@ class SchedulerServerTest {
             standby.setActive(true);
             assertThat(browser.waitForText("The scheduler does not answer")).contains("The figures are from");
             assertThat(browser.evaluateScript("document.body.className")).isEqualTo("stale");
+            browser.evaluateScript("document.links[0].focus()");
+            browser.waitForRefresh();
+            assertThat(browser.evaluateScript("document.activeElement.tagName")).isEqualTo("A");
             browser.evaluateScript("document.links[0].click()");
             assertThat(browser.waitForText("scheduler-2"))
                     .contains("No standby")
                     .doesNotContain("No current data");
         } finally {
             resumption.countDown();
+        }
+    }
+
+    @Test
+    void saysWhyNoSchedulerIsActiveAndThenDrawsGap() throws Exception {
+        connectPeers();
+        try (Browser browser = new Browser(directory)) {
+            server.setStoreFailureSupplier(() -> Optional.of(MARKUP_NAME));
+            server.setActive(false);
+            browser.openPage(createUrl("/dashboard#token=" + secrets.adminToken()));
+            assertThat(browser.waitForText("No scheduler is active"))
+                    .contains("object store, which fails: " + MARKUP_NAME);
+            Thread.sleep(Duration.ofSeconds(4));
+
+            server.setActive(true);
+
+            browser.waitForText("no data");
+            assertThat(browser.evaluateScript("""
+                            const gap = [...document.querySelectorAll('#pool-chart .gap')].at(-1).getBBox();
+                            const area = document.querySelector('#pool-chart .capacity');
+                            area.isPointInFill({ x: gap.x + gap.width / 2, y: gap.y + gap.height - 2 })""")).isEqualTo("false");
+        }
+    }
+
+    @Test
+    void warnsOfRefusedWritesAndCountsNoBacklogOfSilentNode() throws Exception {
+        String tenantName = MARKUP_NAME + "_of_a_long_name";
+        var pool = PoolServiceGrpc.newStub(openChannel(secrets.clusterSecret()));
+        NodeUpdate.Builder update = NodeUpdate.newBuilder()
+                .setNodeAddress("127.0.0.1:1")
+                .setGroupName("east")
+                .addPolicies(SchedulerFixture.createPolicy(tenantName, 1).setIsCompactionPaused(true));
+        update.getStatusBuilder()
+                .setGroupName("east")
+                .addTenantBacklogsBuilder()
+                .setTenantName(tenantName)
+                .setRowCount(850)
+                .setIsRefusingWrites(true);
+        try (Browser browser = new Browser(directory)) {
+            browser.openPage(createUrl("/dashboard#token=" + secrets.adminToken()));
+            browser.waitForText("scheduler-1");
+            update.getStatusBuilder().setNodeName("paused");
+            pool.connectNode(new RecordingObserver<>()).onNext(update.build());
+            update.getStatusBuilder().setNodeName("successor");
+            sendRepeatedly(pool.connectNode(new RecordingObserver<>()), update.build());
+
+            assertThat(browser.waitForText("Silent storage nodes"))
+                    .contains("are not counted: 1 (east/paused)", "850")
+                    .contains(
+                            "Tenants whose writes are refused: 1 (east/%s: compaction is paused)".formatted(tenantName))
+                    .doesNotContain("1,700");
+            assertThat(browser.evaluateScript("document.images.length")).isEqualTo("0");
+            assertThat(
+                            browser.evaluateScript(
+                                    "[...document.querySelectorAll('td, .scroll')].filter(e => e.scrollWidth > e.clientWidth).length"))
+                    .as("truncated cells and tables")
+                    .isEqualTo("0");
+        }
+    }
+
+    @Test
+    void removesMetricsOfDeletedTenant() throws Exception {
+        try (PoolJobQueue queue = PoolJobQueue.connect(
+                loop, List.of(openChannel(secrets.clusterSecret())), "127.0.0.1:1", NodeStatus::getDefaultInstance)) {
+            queue.setTenantPolicies(
+                    List.of(SchedulerFixture.createPolicy("deleted", 1).build()));
+            while (!getResource("/metrics", "none").body().contains("tenant=\"deleted\"")) {
+                Thread.sleep(100);
+            }
+
+            queue.setTenantPolicies(List.of());
+
+            while (getResource("/metrics", "none").body().contains("tenant=\"deleted\"")) {
+                Thread.sleep(100);
+            }
         }
     }
 

@@ -73,6 +73,11 @@ public final class StoreHealth {
         return findFailure(failure -> failure.kind().isRefusal());
     }
 
+    /** Returns the latest cause of the oldest request that is being repeated. */
+    public Optional<String> findAnyFailure() {
+        return findFailure(_ -> true);
+    }
+
     /** Returns the cause for which this process is unhealthy. A full store is none, because queries still work. */
     public Optional<String> findProblem(long nowNanos) {
         return findFailure(failure -> failure.kind() == FailureKind.PERMANENT

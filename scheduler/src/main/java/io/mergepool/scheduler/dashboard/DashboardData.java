@@ -58,7 +58,7 @@ record DashboardData(
             int waitingJobCount) {}
 
     /** @param backlogFraction the largest of the fractions of the bounds in rows, bytes and files */
-    record NodeEntry(String name, long backlogRowCount, double backlogFraction, String boundName) {}
+    record NodeEntry(String name, long backlogRowCount, double backlogFraction, String boundName, boolean isSilent) {}
 
     record BacklogEntry(
             String name, String groupName, long rowCount, long bytes, int refusingNodeCount, String cause) {}
@@ -82,6 +82,7 @@ record DashboardData(
             List<PoolMonitor.Sample> history,
             List<TenantStatus> tenants,
             List<NodeStatus> nodes,
+            List<NodeStatus> silentNodes,
             List<ExecutorStatus> executors,
             List<JobDescriptor> queuedJobs,
             List<String> lostNodeNames,
@@ -91,10 +92,11 @@ record DashboardData(
                     scheduler.getSummary(),
                     monitor.getHistory(),
                     scheduler.listTenants(),
-                    scheduler.listNodes(),
+                    scheduler.listNodes(false),
+                    scheduler.listNodes(true),
                     scheduler.listExecutors(),
                     scheduler.listQueuedJobs(MAX_QUEUED_JOBS_PER_TENANT),
-                    scheduler.listLostNodeNames(),
+                    scheduler.getRoster().listLostNames(),
                     scheduler.listStandbyUrls());
         }
     }
@@ -104,11 +106,14 @@ record DashboardData(
         for (NodeStatus node : snapshot.nodes()) {
             node.getJobsList().forEach(job -> statusesByJobId.put(job.getJob().getJobId(), job));
         }
+        List<TenantBacklogSummary> backlogs = summarizeBacklogs(snapshot);
         return new DashboardData(
                 schedulerName,
-                PoolWarnings.listWarnings(snapshot),
+                PoolWarnings.listWarnings(snapshot, backlogs),
                 snapshot.standbyUrls(),
-                listBacklogs(snapshot),
+                selectTop(
+                        backlogs.stream().map(DashboardData::createBacklogEntry),
+                        backlog -> backlog.refusingNodeCount() > 0 ? 1 : 0),
                 createSummaryEntry(snapshot.summary()),
                 snapshot.history().stream()
                         .map(DashboardData::createHistoryEntry)
@@ -116,7 +121,11 @@ record DashboardData(
                 selectTop(
                         snapshot.tenants().stream().map(DashboardData::createTenantEntry),
                         tenant -> tenant.entitledSlotCount() + tenant.heldSlotCount()),
-                selectTop(snapshot.nodes().stream().map(DashboardData::createNodeEntry), NodeEntry::backlogFraction),
+                selectTop(
+                        Stream.concat(
+                                snapshot.silentNodes().stream().map(node -> createNodeEntry(node, true)),
+                                snapshot.nodes().stream().map(node -> createNodeEntry(node, false))),
+                        NodeEntry::backlogFraction),
                 InstallStepSummary.summarizeNodes(snapshot.nodes()),
                 selectTop(
                         snapshot.executors().stream().flatMap(executor -> listRunningJobs(executor, statusesByJobId)),
@@ -130,8 +139,7 @@ record DashboardData(
                         JobEntry::urgency),
                 selectTop(
                         statusesByJobId.values().stream()
-                                .filter(job -> job.getState() == JobStatus.State.QUARANTINED
-                                        || job.getState() == JobStatus.State.BACKOFF)
+                                .filter(TenantBacklogSummary::hasJobFailed)
                                 .map(DashboardData::createJobEntry),
                         job -> job.state().equals(JobStatus.State.QUARANTINED.name()) ? 1 : 0));
     }
@@ -184,24 +192,25 @@ record DashboardData(
                 tenant.getQueuedJobCount() + tenant.getDeferredJobCount());
     }
 
-    private static List<BacklogEntry> listBacklogs(Snapshot snapshot) {
+    private static List<TenantBacklogSummary> summarizeBacklogs(Snapshot snapshot) {
         SetMultimap<String, String> pausedGroupsByTenant = HashMultimap.create();
         snapshot.tenants().stream()
                 .filter(tenant -> tenant.getPolicy().getIsCompactionPaused())
                 .forEach(tenant -> pausedGroupsByTenant.put(tenant.getPolicy().getTenantName(), tenant.getGroupName()));
-        return TenantBacklogSummary.summarizeNodes(snapshot.nodes(), pausedGroupsByTenant::containsEntry).stream()
-                .limit(MAX_ENTRY_COUNT)
-                .map(backlog -> new BacklogEntry(
-                        backlog.tenantName(),
-                        backlog.groupName(),
-                        backlog.rowCount(),
-                        backlog.bytes(),
-                        backlog.refusingNodeCount(),
-                        backlog.describeCause()))
-                .toList();
+        return TenantBacklogSummary.summarizeNodes(snapshot.nodes(), pausedGroupsByTenant::containsEntry);
     }
 
-    private static NodeEntry createNodeEntry(NodeStatus node) {
+    private static BacklogEntry createBacklogEntry(TenantBacklogSummary backlog) {
+        return new BacklogEntry(
+                backlog.tenantName(),
+                backlog.groupName(),
+                backlog.rowCount(),
+                backlog.bytes(),
+                backlog.refusingNodeCount(),
+                backlog.describeCause());
+    }
+
+    private static NodeEntry createNodeEntry(NodeStatus node, boolean isSilent) {
         Map.Entry<String, Double> nearestBound = Collections.max(
                 List.of(
                         Map.entry(
@@ -224,7 +233,11 @@ record DashboardData(
                                         node.getMaxBacklogFileCount()))),
                 Map.Entry.comparingByValue());
         return new NodeEntry(
-                node.getNodeName(), node.getBacklogRowCount(), nearestBound.getValue(), nearestBound.getKey());
+                node.getNodeName(),
+                node.getBacklogRowCount(),
+                nearestBound.getValue(),
+                nearestBound.getKey(),
+                isSilent);
     }
 
     /** @param admissionLimit 0 from a node of an earlier release, which admits writes up to {@code bound} */

@@ -1,25 +1,30 @@
 package io.mergepool.scheduler.dashboard;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.mergepool.protocol.PoolSummary;
 import io.mergepool.protocol.TenantStatus;
 import io.mergepool.scheduler.SchedulerHost;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToDoubleFunction;
 
 /** Samples the scheduler once a second, for the metrics and the dashboard's history. */
 public final class PoolMonitor {
     private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
-    private static final int MAX_SAMPLE_COUNT = 600;
+    private static final Duration HISTORY_DURATION = Duration.ofMinutes(10);
 
     /** Not a divisor of the scheduler's tick interval, so that the probes meet every phase of a tick. */
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(47);
@@ -30,6 +35,7 @@ public final class PoolMonitor {
     private final MeterRegistry registry;
     private final Deque<Sample> history = new ArrayDeque<>();
     private final Map<Tags, TenantStatus> tenants = new ConcurrentHashMap<>();
+    private final ListMultimap<Tags, Meter> metersByTenant = ArrayListMultimap.create();
     private volatile PoolSummary summary = PoolSummary.getDefaultInstance();
 
     public PoolMonitor(SchedulerHost host, MeterRegistry registry) {
@@ -73,32 +79,48 @@ public final class PoolMonitor {
     }
 
     private void takeSample() {
-        tenants.replaceAll((_, status) -> host.isActive() ? status : TenantStatus.getDefaultInstance());
         summary = host.isActive() ? host.getScheduler().getSummary() : PoolSummary.getDefaultInstance();
         if (host.isActive()) {
-            host.getScheduler().listTenants().forEach(this::updateTenant);
-            history.addLast(new Sample(host.getLoop().getEpochMillis(), summary));
-            if (history.size() > MAX_SAMPLE_COUNT) {
-                history.removeFirst();
-            }
+            updateTenants(host.getScheduler().listTenants());
+            long epochMillis = host.getLoop().getEpochMillis();
+            // A sample from the future is left by a backward step of the clock.
+            history.removeIf(sample -> sample.epochMillis() >= epochMillis
+                    || epochMillis - sample.epochMillis() > HISTORY_DURATION.toMillis());
+            history.addLast(new Sample(epochMillis, summary));
+        } else {
+            tenants.replaceAll((_, _) -> TenantStatus.getDefaultInstance());
         }
         host.getLoop().schedule(SAMPLE_INTERVAL, this::takeSample);
     }
 
-    private void updateTenant(TenantStatus status) {
-        Tags tags = Tags.of("tenant", status.getPolicy().getTenantName(), "group", status.getGroupName());
+    /** Removes the metrics of the tenants that {@code statuses} no longer has. */
+    private void updateTenants(List<TenantStatus> statuses) {
+        Set<Tags> removedTags = new HashSet<>(tenants.keySet());
+        for (TenantStatus status : statuses) {
+            Tags tags = Tags.of("tenant", status.getPolicy().getTenantName(), "group", status.getGroupName());
+            removedTags.remove(tags);
+            updateTenant(tags, status);
+        }
+        for (Tags tags : removedTags) {
+            tenants.remove(tags);
+            metersByTenant.removeAll(tags).forEach(registry::remove);
+        }
+    }
+
+    private void updateTenant(Tags tags, TenantStatus status) {
         if (tenants.put(tags, status) == null) {
             addTenantGauge(tags, "running_jobs", TenantStatus::getRunningJobCount);
             addTenantGauge(tags, "held_slots", TenantStatus::getHeldSlotCount);
             addTenantGauge(tags, "waiting_jobs", tenant -> tenant.getQueuedJobCount() + tenant.getDeferredJobCount());
             addTenantGauge(tags, "entitled_slots", TenantStatus::getEntitledSlotCount);
             addTenantGauge(tags, "below_share_seconds", TenantStatus::getSecondsBelowShare);
-            FunctionCounter.builder(
+            Meter counter = FunctionCounter.builder(
                             "mergepool_tenant_slot_seconds",
                             tenants,
                             statuses -> statuses.getOrDefault(tags, status).getUsedSlotSeconds())
                     .tags(tags)
                     .register(registry);
+            metersByTenant.put(tags, counter);
         }
     }
 
@@ -114,10 +136,11 @@ public final class PoolMonitor {
     }
 
     private void addTenantGauge(Tags tags, String name, ToDoubleFunction<TenantStatus> getter) {
-        Gauge.builder(
+        Meter gauge = Gauge.builder(
                         "mergepool_tenant_" + name,
                         () -> getter.applyAsDouble(tenants.getOrDefault(tags, TenantStatus.getDefaultInstance())))
                 .tags(tags)
                 .register(registry);
+        metersByTenant.put(tags, gauge);
     }
 }

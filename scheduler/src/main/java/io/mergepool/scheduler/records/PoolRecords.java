@@ -12,6 +12,7 @@ import io.mergepool.protocol.PoolReservations;
 import io.mergepool.protocol.PoolUsage;
 import io.mergepool.protocol.ReservationReference;
 import io.mergepool.protocol.UsageQuery;
+import io.mergepool.scheduler.session.NodeRoster;
 import io.mergepool.store.ObjectStore;
 import io.mergepool.store.RetryingStore;
 import java.time.Duration;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves the operator's calls, gives the active term its reservations, and stores its usage. See journal/pool-records.md. */
+/** Serves the operator's calls, gives the active term its reservations, and stores its usage and nodes. See journal/pool-records.md. */
 public final class PoolRecords extends PoolRecordServiceGrpc.PoolRecordServiceImplBase implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(PoolRecords.class);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
@@ -44,6 +45,8 @@ public final class PoolRecords extends PoolRecordServiceGrpc.PoolRecordServiceIm
 
         /** Returns the usage since the previous call. */
         PoolUsage takeUsage();
+
+        NodeRoster getRoster();
     }
 
     private final EventLoop loop;
@@ -67,7 +70,10 @@ public final class PoolRecords extends PoolRecordServiceGrpc.PoolRecordServiceIm
     public void setTerm(Optional<Term> newTerm) {
         collectUsage();
         term = newTerm.orElse(null);
-        newTerm.ifPresent(this::pollReservations);
+        newTerm.ifPresent(started -> {
+            pollReservations(started);
+            new RosterStore(store, loop, started.getRoster(), () -> started.equals(term)).start();
+        });
     }
 
     /** Completes when the usage so far is durable. Thread-safe. */

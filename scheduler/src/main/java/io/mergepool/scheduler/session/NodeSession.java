@@ -1,8 +1,10 @@
 package io.mergepool.scheduler.session;
 
 import io.grpc.stub.StreamObserver;
+import io.mergepool.common.TenantBacklogSummary;
 import io.mergepool.protocol.DeferredDemand;
 import io.mergepool.protocol.JobDescriptor;
+import io.mergepool.protocol.JobStatus;
 import io.mergepool.protocol.NodeDirective;
 import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.TenantPolicy;
@@ -14,11 +16,14 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** A connected storage node. */
 public final class NodeSession extends PeerSession<NodeDirective> {
     private static final int RETRY_AFTER_MILLIS = 500;
+    private static final int HEARTBEAT_INTERVAL_TICKS = 20;
+    private static final int MAX_HEARTBEAT_DELAY_TICKS = 10;
 
     public final Set<Job> jobs = new LinkedHashSet<>();
     public final Map<GroupQueue, DeferredDemand> deferredDemands = new LinkedHashMap<>();
@@ -44,6 +49,9 @@ public final class NodeSession extends PeerSession<NodeDirective> {
 
     public NodeStatus status = NodeStatus.getDefaultInstance();
 
+    /** See NodeUpdate.failed_job_count. */
+    public int failedJobCount;
+
     public int omittedHeartbeatCount;
     /** Its registration has been answered. */
     public boolean isAdmitted;
@@ -67,6 +75,25 @@ public final class NodeSession extends PeerSession<NodeDirective> {
         return groupLabel.equals(groupName)
                 ? status
                 : status.toBuilder().setGroupName(groupLabel).build();
+    }
+
+    /** Returns whether a heartbeat is overdue. Other nodes may then have taken over what the status lists. */
+    public boolean isSilent(long tickCount) {
+        return tickCount - lastMessageTick
+                > (omittedHeartbeatCount + 1L) * HEARTBEAT_INTERVAL_TICKS + MAX_HEARTBEAT_DELAY_TICKS;
+    }
+
+    /** Returns the name and cause of a failed job in the status. A quarantined one is listed first. */
+    public Optional<String> describeFailedJob() {
+        return status.getJobsList().stream()
+                .filter(TenantBacklogSummary::hasJobFailed)
+                .findFirst()
+                .map(job -> "Job %s of tenant %s %s: %s"
+                        .formatted(
+                                job.getJob().getJobId(),
+                                job.getJob().getTenantName(),
+                                job.getState() == JobStatus.State.QUARANTINED ? "is quarantined" : "has failed",
+                                job.getFailureCause()));
     }
 
     @Override

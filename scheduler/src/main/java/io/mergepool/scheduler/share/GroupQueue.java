@@ -115,6 +115,15 @@ public final class GroupQueue {
         return Math.max(MIN_SHORT_JOB_SLOTS, Math.rint(busyFraction * SLOT_FRACTION_COUNT) / SLOT_FRACTION_COUNT);
     }
 
+    /** Returns whether the tenant had a policy here, but has been deleted or lost its last node, and has no job left. */
+    boolean isAbandoned() {
+        return policy.getVersion() >= 0
+                && policyNodes.isEmpty()
+                && assignments.isEmpty()
+                && jobs.isEmpty()
+                && deferredJobCount == 0;
+    }
+
     public int getRunningCount() {
         return assignments.size();
     }

@@ -89,7 +89,19 @@ public final class JobRegistry {
                     queue,
                     (earlier, later) -> earlier.policyNodes.isEmpty() ? later : earlier);
         }
+        queuesByNames.values().removeIf(GroupQueue::isAbandoned);
         return queuesByNames.values();
+    }
+
+    /** Returns the first {@code maxJobsPerTenant} jobs of each tenant's queue. */
+    public List<JobDescriptor> listQueuedJobs(int maxJobsPerTenant) {
+        return tenantsWithQueuedJobs.stream()
+                .flatMap(tenant -> tenant.queues.stream()
+                        .flatMap(queue -> queue.jobs.stream().limit(maxJobsPerTenant))
+                        .sorted(Job.QUEUE_ORDER)
+                        .limit(maxJobsPerTenant))
+                .map(job -> job.descriptor)
+                .toList();
     }
 
     public Collection<Tenant> getTenantsWithQueuedJobs() {
@@ -134,15 +146,21 @@ public final class JobRegistry {
         }
     }
 
-    /** A restored catalog has lower versions, so a version must not outlive the nodes that have sent it. */
-    private static void removePolicies(NodeSession node) {
-        for (GroupQueue queue : node.policies.keySet()) {
-            queue.policyNodes.remove(node);
-            queue.policy = queue.policyNodes.stream()
-                    .map(other -> Objects.requireNonNull(other.policies.get(queue)))
-                    .max(Comparator.comparingLong(TenantPolicy::getVersion))
-                    .orElse(queue.policy);
+    /** Drops the policy that {@code node} has sent for a tenant, if any. */
+    public void removePolicy(NodeSession node, String tenantName) {
+        GroupQueue queue = queues.get(createQueueKey(tenantName, node.groupLabel, node.deploymentId));
+        if (queue != null && node.policies.remove(queue) != null) {
+            removePolicyNode(queue, node);
         }
+    }
+
+    /** A restored catalog has lower versions, so a version must not outlive the nodes that have sent it. */
+    private static void removePolicyNode(GroupQueue queue, NodeSession node) {
+        queue.policyNodes.remove(node);
+        queue.policy = queue.policyNodes.stream()
+                .map(other -> Objects.requireNonNull(other.policies.get(queue)))
+                .max(Comparator.comparingLong(TenantPolicy::getVersion))
+                .orElse(queue.policy);
     }
 
     public void updateDeferredDemand(NodeSession node, DeferredDemand demand) {
@@ -198,7 +216,7 @@ public final class JobRegistry {
 
     /** Forgets the node's jobs, policies and demand. Its running jobs keep their slots. */
     public void removeNode(NodeSession node) {
-        removePolicies(node);
+        node.policies.keySet().forEach(queue -> removePolicyNode(queue, node));
         List.copyOf(node.jobs).forEach(this::removeJob);
         for (DeferredDemand demand : List.copyOf(node.deferredDemands.values())) {
             updateDeferredDemand(
@@ -321,11 +339,14 @@ public final class JobRegistry {
         return getQueue(job.getTenantName(), job.getGroupName(), job.getDeploymentId());
     }
 
-    private GroupQueue getQueue(String tenantName, String groupName, String deploymentId) {
+    private static QueueKey createQueueKey(String tenantName, String groupName, String deploymentId) {
         // A node of an earlier release sends no deploymentId, so its group counts as a deployment of its own.
-        TenantKey tenantKey = new TenantKey(tenantName, deploymentId.isEmpty() ? groupName : deploymentId);
-        return queues.computeIfAbsent(new QueueKey(tenantKey, groupName), _ -> {
-            Tenant tenant = tenants.computeIfAbsent(tenantKey, _ -> new Tenant(loop.getNanoTime()));
+        return new QueueKey(new TenantKey(tenantName, deploymentId.isEmpty() ? groupName : deploymentId), groupName);
+    }
+
+    private GroupQueue getQueue(String tenantName, String groupName, String deploymentId) {
+        return queues.computeIfAbsent(createQueueKey(tenantName, groupName, deploymentId), key -> {
+            Tenant tenant = tenants.computeIfAbsent(key.tenant(), _ -> new Tenant(loop.getNanoTime()));
             GroupQueue queue = new GroupQueue(tenant, tenantName, groupName, deploymentId, executors::canOverlapJob);
             tenant.queues.add(queue);
             return queue;

@@ -4,7 +4,9 @@
 const REFRESH_MILLIS = 2000;
 const REQUEST_TIMEOUT_MILLIS = 3000;
 const BACKLOG_WARNING_FRACTION = 0.8;
-const CHART = { left: 52, right: 636, top: 8, bottom: 148 };
+// The scheduler takes a sample each second while it runs and is active.
+const MAX_SAMPLE_INTERVAL_MILLIS = 3000;
+const CHART = { left: 52, right: 636, top: 8, bottom: 148, minGapLabelWidth: 48 };
 
 const formatNumber = (value) => value.toLocaleString("en-US", { maximumFractionDigits: 1 });
 const formatPercent = (fraction) => `${Math.round(100 * fraction)}%`;
@@ -21,6 +23,18 @@ function createSvgElement(tagName, attributes, text = "") {
   Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, value));
   element.textContent = text;
   return element;
+}
+
+/** Keeps the children that have not changed, and with them the keyboard focus and the selection. */
+function updateChildren(parent, children) {
+  const previousChildren = [...parent.childNodes];
+  const keptChildren = children.map((child) => previousChildren.find((previous) => previous.isEqualNode(child)) ?? child);
+  previousChildren.filter((previous) => !keptChildren.includes(previous)).forEach((previous) => previous.remove());
+  keptChildren.forEach((child, index) => {
+    if (parent.childNodes[index] !== child) {
+      parent.insertBefore(child, parent.childNodes[index] ?? null);
+    }
+  });
 }
 
 function createBar(fraction, limitFraction, isWarning = false) {
@@ -54,7 +68,19 @@ function renderTable(id, columns, rows) {
   table.replaceChildren(createElement("tr", "", ...headings), ...tableRows);
 }
 
-/** Draws step areas. Each series is [class name, key of a history entry]. */
+/** Returns the runs of consecutive samples. */
+function splitHistory(history) {
+  const runs = [];
+  history.forEach((entry, index) => {
+    if (index === 0 || entry.epochMillis - history[index - 1].epochMillis > MAX_SAMPLE_INTERVAL_MILLIS) {
+      runs.push([]);
+    }
+    runs.at(-1).push(entry);
+  });
+  return runs;
+}
+
+/** Draws step areas, and marks the gaps, which would otherwise read as 0. Each series is [class name, key of a history entry]. */
 function renderChart(id, history, seriesList) {
   const chart = document.getElementById(id);
   chart.replaceChildren();
@@ -73,10 +99,22 @@ function renderChart(id, history, seriesList) {
       createSvgElement("line", { x1: CHART.left, x2: CHART.right, y1: getY(value), y2: getY(value) }),
       createSvgElement("text", { x: CHART.left - 6, y: getY(value) + 4, "text-anchor": "end" }, formatNumber(value)));
   }
+  const runs = splitHistory(history);
   for (const [className, key] of seriesList) {
-    const steps = history.map((entry) => `H${getX(entry.epochMillis)}V${getY(entry[key])}`).join("");
-    chart.append(createSvgElement("path", { class: className, d: `M${CHART.left},${CHART.bottom}${steps}V${CHART.bottom}Z` }));
+    const areas = runs.map((run) => {
+      const steps = run.map((entry) => `H${getX(entry.epochMillis)}V${getY(entry[key])}`).join("");
+      return `M${getX(run[0].epochMillis)},${CHART.bottom}${steps}V${CHART.bottom}Z`;
+    });
+    chart.append(createSvgElement("path", { class: className, d: areas.join("") }));
   }
+  runs.slice(1).forEach((run, index) => {
+    const x = getX(runs[index].at(-1).epochMillis);
+    const width = getX(run[0].epochMillis) - x;
+    chart.append(createSvgElement("rect", { class: "gap", x, width, y: CHART.top, height: CHART.bottom - CHART.top }));
+    if (width >= CHART.minGapLabelWidth) {
+      chart.append(createSvgElement("text", { x: x + width / 2, y: getY(1.5 * step), "text-anchor": "middle" }, "no data"));
+    }
+  });
   for (const [millis, anchor] of [[startMillis, "start"], [(startMillis + endMillis) / 2, "middle"], [endMillis, "end"]]) {
     const label = new Date(millis).toLocaleTimeString("en-GB");
     chart.append(createSvgElement("text", { x: getX(millis), y: CHART.bottom + 16, "text-anchor": anchor }, label));
@@ -112,9 +150,9 @@ function renderTenants(tenants) {
 function renderNodes(nodes) {
   renderTable("nodes", [
     ["Node", "name", (node) => node.name],
-    ["", "plot", (node) => createBar(node.backlogFraction, 1, node.backlogFraction >= BACKLOG_WARNING_FRACTION)],
-    ["Nearest bound", "number", (node) => `${formatPercent(node.backlogFraction)} of ${node.boundName} bound`],
-    ["Rows", "number", (node) => formatNumber(node.backlogRowCount)],
+    ["", "plot", (node) => node.isSilent ? "" : createBar(node.backlogFraction, 1, node.backlogFraction >= BACKLOG_WARNING_FRACTION)],
+    ["Nearest bound", "number", (node) => node.isSilent ? "silent" : `${formatPercent(node.backlogFraction)} of ${node.boundName} bound`],
+    ["Rows", "number", (node) => node.isSilent ? "unknown" : formatNumber(node.backlogRowCount)],
   ], nodes);
 }
 
@@ -131,7 +169,7 @@ function renderInstallSteps(steps) {
 
 function renderBacklogs(backlogs) {
   renderTable("backlogs", [
-    ["Tenant", "", (backlog) => backlog.name],
+    ["Tenant", "name", (backlog) => backlog.name],
     ["Group", "name", (backlog) => backlog.groupName],
     ["Rows", "number", (backlog) => formatNumber(backlog.rowCount)],
     ["MiB", "number", (backlog) => formatNumber(backlog.bytes / 2 ** 20)],
@@ -141,7 +179,7 @@ function renderBacklogs(backlogs) {
 }
 
 function renderJobs(data) {
-  const jobColumn = ["Job", "name job", (job) => job.jobId];
+  const jobColumn = ["Job", "job", (job) => job.jobId];
   const tenantColumn = ["Tenant", "name", (job) => job.tenantName];
   const shardColumn = ["Table / shard", "name", (job) => job.tableName ? `${job.tableName} / ${job.shardIndex}` : ""];
   const rowCountColumn = ["Input rows", "number", (job) => formatNumber(job.inputRowCount)];
@@ -162,7 +200,7 @@ function renderJobs(data) {
 
 function renderData(data) {
   document.getElementById("scheduler-name").textContent = data.schedulerName;
-  document.getElementById("warnings").replaceChildren(...data.warnings.map((text) => createElement("li", "", text)));
+  updateChildren(document.getElementById("warnings"), data.warnings.map((text) => createElement("li", "", text)));
   renderSummary(data.summary);
   renderChart("pool-chart", data.history, [["capacity", "slotCount"], ["used", "heldSlotCount"]]);
   renderChart("queue-chart", data.history, [["waiting", "waitingJobCount"]]);
@@ -184,13 +222,14 @@ function renderError(message) {
     return link;
   });
   const age = lastUpdateTime ? ` The figures are from ${lastUpdateTime.toLocaleTimeString("en-GB")}.` : "";
-  document.getElementById("error").replaceChildren(`No current data.${age} ${message}`, ...links);
+  updateChildren(document.getElementById("error"), [new Text(`No current data.${age} ${message}`), ...links]);
 }
 
 async function fetchData() {
   const token = new URLSearchParams(location.hash.slice(1)).get("token") ?? "";
   const response = await fetch("/dashboard/data", {
-    headers: { Authorization: `Bearer ${token}` },
+    // fetch rejects a header with other characters, which no valid token has.
+    headers: { Authorization: `Bearer ${token.replace(/[^ -~]/gu, encodeURIComponent)}` },
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
   }).catch(() => Promise.reject(new Error("The scheduler does not answer.")));
   document.getElementById("token-form").hidden = response.status !== 401;
