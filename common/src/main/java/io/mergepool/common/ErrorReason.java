@@ -15,8 +15,8 @@ public enum ErrorReason {
     NOT_NULL_VIOLATION,
     /** The leader has refused a statement's record because of a change since its snapshot. Evaluate the statement again. */
     CONFLICT,
-    /** The leader has refused a begin record, because one of its shards has an open one. */
-    BULK_COMMIT_IN_PROGRESS,
+    /** The leader has refused a transaction's record, because a write since its snapshot has one of its keys. */
+    KEY_CONFLICT,
     /** An owner is still preparing the commit record of a bulk commit, or has room for it only after merges. Send it again. */
     BULK_COMMIT_NOT_READY,
     /** The leader has had no memory for a commit record. Ask it again. */

@@ -1,8 +1,10 @@
 package io.mergepool.query;
 
 import com.google.common.collect.Comparators;
+import com.google.common.hash.Hashing;
 import io.mergepool.protocol.ReadSet;
 import io.mergepool.protocol.ReadSet.BlindWriteRule;
+import io.mergepool.protocol.RequestId;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -16,7 +18,7 @@ import java.util.Optional;
  *   <li>If that may insert keys and is refused too, the leader makes merges keep the tombstones of later blind writes.
  * </ol>
  *
- * <p>For one thread at a time.
+ * <p>A transaction follows the same steps, unless the leader finds a common key at its first conflict. For one thread at a time.
  */
 public final class ConflictPolicy {
     private static final Duration MAX_SHORT_EVALUATION = Duration.ofMillis(50);
@@ -26,12 +28,14 @@ public final class ConflictPolicy {
 
     private final long statementId;
     private final boolean mayInsertKeys;
+    private boolean isTransaction;
+    private boolean hasSentRecord;
     private int conflictCount;
     private int outdatedPlanCount;
     private boolean wasShort;
 
     /**
-     * @param statementId random
+     * @param statementId random, or the result of {@link #computeStatementId}
      * @param mayInsertKeys false only if every key that the statement writes has a live row in its snapshot
      */
     public ConflictPolicy(long statementId, boolean mayInsertKeys) {
@@ -40,13 +44,31 @@ public final class ConflictPolicy {
         this.mayInsertKeys = mayInsertKeys;
     }
 
+    /** Each evaluation after the first must confirm the rows of the first one. */
+    public static ConflictPolicy createForTransaction(long statementId) {
+        ConflictPolicy policy = new ConflictPolicy(statementId, /* mayInsertKeys= */ true);
+        policy.isTransaction = true;
+        return policy;
+    }
+
+    /** Returns the id with which all attempts of a request share one position in the leader's queue. */
+    public static long computeStatementId(RequestId requestId) {
+        return Hashing.farmHashFingerprint64()
+                .hashBytes(requestId.toByteArray())
+                .asLong();
+    }
+
     /** Returns whether the batches of the current evaluation need their {@code snapshot_sequence}. */
     public boolean isAsOfSnapshot() {
         return conflictCount > (wasShort ? 1 : 0);
     }
 
-    /** @param reads has the position and the tables of the current evaluation */
-    public ReadSet completeReadSet(ReadSet reads, Duration evaluationTime) {
+    /**
+     * @param reads has the position and the tables of the current evaluation
+     * @param remainingTime until the request's deadline
+     */
+    public ReadSet completeReadSet(ReadSet reads, Duration evaluationTime, Duration remainingTime) {
+        hasSentRecord = true;
         if (conflictCount == 0) {
             wasShort = evaluationTime.compareTo(MAX_SHORT_EVALUATION) <= 0;
         }
@@ -57,6 +79,8 @@ public final class ConflictPolicy {
         return reads.toBuilder()
                 .setStatementId(statementId)
                 .setPriorityMillis(Comparators.min(priority, MAX_PRIORITY).toMillis())
+                .setTimeoutMillis(remainingTime.toMillis() + 1)
+                .setEndsAtKeyConflict(isTransaction && conflictCount == 0)
                 .setDelaysBlindWrites(conflictCount == 0 && wasShort)
                 .setBlindWriteRule(isAsOfSnapshot() ? asOfRule : BlindWriteRule.REFUSE)
                 .build();
@@ -74,10 +98,10 @@ public final class ConflictPolicy {
 
     /**
      * Returns the read set of a record without rows that ends the statement's priority before its expiry. Send it if the current
-     * evaluation fails or needs no record.
+     * evaluation fails or needs no record. The refusal that has given it a priority may have been lost.
      */
     public Optional<ReadSet> createRelease() {
-        return conflictCount + outdatedPlanCount == 0
+        return !hasSentRecord
                 ? Optional.empty()
                 : Optional.of(ReadSet.newBuilder().setStatementId(statementId).build());
     }

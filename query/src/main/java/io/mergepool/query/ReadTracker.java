@@ -1,7 +1,6 @@
 package io.mergepool.query;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 import io.mergepool.format.key.Keys;
 import io.mergepool.protocol.ReadSet;
@@ -9,30 +8,31 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.TableRead;
 import io.mergepool.protocol.TableWrite;
 import io.mergepool.query.scan.ScanPlan;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Collects what the queries of one evaluation have read. For one thread at a time. */
 public final class ReadTracker {
     /** A scan of more keys counts as a read of their shards. */
     private static final int MAX_KEY_COUNT = 1024;
 
-    private final @Nullable TableDefinition sequenceTable;
+    private final List<TableDefinition> sequenceTables;
+    private final Map<Long, TableDefinition> tablesById = new LinkedHashMap<>();
     private final Set<TableRead> tableReads = new LinkedHashSet<>();
     private List<TableWrite> snapshotSequences = List.of();
     private long position = Long.MAX_VALUE;
 
-    /** @param sequenceTable the table whose shards' last sequences at the position are needed, if any */
-    public ReadTracker(@Nullable TableDefinition sequenceTable) {
-        this.sequenceTable = sequenceTable;
+    /** @param sequenceTables the tables whose shards' last sequences at the position are needed */
+    public ReadTracker(List<TableDefinition> sequenceTables) {
+        this.sequenceTables = sequenceTables;
     }
 
-    /** Returns the table whose sequences the next query has to pass to {@link #setSequences}. */
-    public Optional<TableDefinition> findSequenceTable() {
-        return hasReads() ? Optional.empty() : Optional.ofNullable(sequenceTable);
+    /** Returns the tables whose sequences the next query has to pass to {@link #setSequences}. */
+    public List<TableDefinition> listSequenceTables() {
+        return hasReads() ? List.of() : sequenceTables;
     }
 
     public void addScan(TableDefinition table, ScanPlan scan) {
@@ -49,20 +49,29 @@ public final class ReadTracker {
                     .forEach(key -> read.addKeyHashes(Keys.computeFingerprint(key.toByteArray(), 0, key.size())));
         }
         tableReads.add(read.build());
+        tablesById.putIfAbsent(table.tableId(), table);
+    }
+
+    /** Returns the tables of the read set. */
+    public List<TableDefinition> listTables() {
+        return List.copyOf(tablesById.values());
     }
 
     /** @param sequences the last sequence of each of {@code shards} */
     public void setSequences(List<ShardId> shards, long[] sequences) {
-        TableWrite.Builder write =
-                TableWrite.newBuilder().setTableId(requireNonNull(sequenceTable).tableId());
+        Map<Long, TableWrite.Builder> writesByTableId = new LinkedHashMap<>();
+        sequenceTables.forEach(table ->
+                writesByTableId.put(table.tableId(), TableWrite.newBuilder().setTableId(table.tableId())));
         for (int index = 0; index < shards.size(); index++) {
-            if (shards.get(index).getTableId() == write.getTableId()) {
+            TableWrite.Builder write = writesByTableId.get(shards.get(index).getTableId());
+            if (write != null) {
                 write.addBatchesBuilder()
                         .setShardIndex(shards.get(index).getShardIndex())
                         .setSnapshotSequence(sequences[index]);
             }
         }
-        snapshotSequences = List.of(write.build());
+        snapshotSequences =
+                writesByTableId.values().stream().map(TableWrite.Builder::build).toList();
     }
 
     public void addPosition(long queryPosition) {

@@ -115,7 +115,8 @@ final class BlindWriter {
     }
 
     /** Has the pool sort the rows of {@code request}, as if they exceeded one record. */
-    CompletableFuture<CommitOutcome> commitBulkRows(int streamIndex, CommitRequest request) {
+    CompletableFuture<CommitOutcome> commitBulkRows(
+            int streamIndex, CommitRequest request, Runnable cancellationCheck) {
         BulkCommit commit =
                 host.createBulkCommit(streamIndex, request.getRecord().getTenantName());
         CommitRequest.Builder header = request.toBuilder();
@@ -131,8 +132,8 @@ final class BlindWriter {
         return commit.commitRows(
                         header.build(),
                         cluster.table.schema().versioning() != null,
-                        () -> {},
-                        record -> host.commitRecord(streamIndex, record, _ -> {}))
+                        cancellationCheck,
+                        record -> host.commitRecord(streamIndex, record, _ -> cancellationCheck.run()))
                 .whenComplete((_, _) -> commit.close());
     }
 

@@ -44,6 +44,7 @@ final class SimulatedStatement {
     record Evaluation(Map<ShardId, RowBatch> changes, CommitOutcome outcome, List<TableRead> reads) {}
 
     private static final int MAX_QUERY_COUNT = 10;
+    private static final Duration QUERY_TIMEOUT = Duration.ofMinutes(5);
 
     private final SimulatedCluster cluster;
     private final SimulatedNode coordinator;
@@ -51,7 +52,9 @@ final class SimulatedStatement {
     private final int streamIndex;
     private final Planner planner;
     private final RequestId requestId;
-    private final ConflictPolicy policy;
+    private ConflictPolicy policy;
+    private long deadlineNanos;
+    private Runnable cancellationCheck = () -> {};
     private boolean usesCatalog = true;
     private boolean usesBulkCommit;
 
@@ -69,7 +72,8 @@ final class SimulatedStatement {
         this.streamIndex = cluster.homeStreams.applyAsInt(shards.getFirst());
         this.planner = planner;
         this.requestId = requestId;
-        this.policy = new ConflictPolicy(cluster.simulator.random.nextLong(), mayInsertKeys);
+        this.policy = new ConflictPolicy(ConflictPolicy.computeStatementId(requestId), mayInsertKeys);
+        this.deadlineNanos = cluster.simulator.loop.getNanoTime() + QUERY_TIMEOUT.toNanos();
     }
 
     /** Creates a statement whose tables need not be in a catalog. */
@@ -87,6 +91,8 @@ final class SimulatedStatement {
                 coordinator.writer.createRequestId(),
                 (_, _, snapshot) -> createEvaluation(shards, evaluator.computeChanges(snapshot)));
         usesCatalog = false;
+        // The request id is not a client's.
+        policy = new ConflictPolicy(cluster.simulator.random.nextLong(), mayInsertKeys);
     }
 
     /** Returns an evaluation that has read all keys of {@code shards}, and whose outcome is its row count. */
@@ -114,11 +120,37 @@ final class SimulatedStatement {
         return this;
     }
 
+    /** Makes it the COMMIT of a transaction, whose further evaluations all confirm its rows. */
+    SimulatedStatement useTransactionPolicy() {
+        policy = ConflictPolicy.createForTransaction(cluster.simulator.random.nextLong());
+        return this;
+    }
+
+    SimulatedStatement setTimeout(Duration timeout) {
+        deadlineNanos = cluster.simulator.loop.getNanoTime() + timeout.toNanos();
+        return this;
+    }
+
+    /** @param cancellationCheck throws a MergepoolException once the client has gone */
+    SimulatedStatement setCancellationCheck(Runnable cancellationCheck) {
+        this.cancellationCheck = cancellationCheck;
+        return this;
+    }
+
+    private void checkNotCancelled() {
+        cancellationCheck.run();
+    }
+
     /** Evaluates the statement until it has no conflict. Each evaluation takes {@code evaluationTime} after its query. */
     CompletableFuture<CommitOutcome> executeStatement(Duration evaluationTime) {
-        return evaluateStatement(evaluationTime)
-                .thenCompose(this::commitRequest)
-                .exceptionallyCompose(error -> isConflict(error) || isPlanOutdated(error)
+        return CompletableFuture.runAsync(cancellationCheck, Runnable::run)
+                .thenCompose(_ -> evaluateStatement(evaluationTime))
+                .thenCompose(request -> {
+                    cancellationCheck.run();
+                    return commitRequest(request);
+                })
+                .exceptionallyCompose(error -> (isConflict(error) || isPlanOutdated(error))
+                                && cluster.simulator.loop.getNanoTime() < deadlineNanos
                         ? executeStatement(evaluationTime)
                         : failStatement(error));
     }
@@ -126,11 +158,13 @@ final class SimulatedStatement {
     /** Ends the statement's priority without waiting for that, as DmlExecution does. */
     private CompletableFuture<CommitOutcome> failStatement(Throwable error) {
         policy.createRelease().ifPresent(release -> {
-            var _ = commitRecord(CommitRequest.newBuilder()
-                    .setRecord(CommitRecord.newBuilder()
-                            .setTenantName(cluster.bucketChecker.getTenantName(shards.getFirst())))
-                    .setReadSet(release)
-                    .build());
+            var _ = commitRecord(
+                    CommitRequest.newBuilder()
+                            .setRecord(CommitRecord.newBuilder()
+                                    .setTenantName(cluster.bucketChecker.getTenantName(shards.getFirst())))
+                            .setReadSet(release)
+                            .build(),
+                    () -> {});
         });
         return CompletableFuture.failedFuture(error);
     }
@@ -204,13 +238,15 @@ final class SimulatedStatement {
                 .addAllTables(evaluation.reads())
                 .build();
         Duration elapsedTime = Duration.ofNanos(cluster.simulator.loop.getNanoTime() - startNanos);
-        return request.setReadSet(policy.completeReadSet(reads, elapsedTime)).build();
+        Duration remainingTime = Duration.ofNanos(deadlineNanos - cluster.simulator.loop.getNanoTime());
+        return request.setReadSet(policy.completeReadSet(reads, elapsedTime, remainingTime))
+                .build();
     }
 
     CompletableFuture<CommitOutcome> commitRequest(CommitRequest request) {
         return (usesBulkCommit && request.getWritesCount() > 0
-                        ? coordinator.writer.commitBulkRows(streamIndex, request)
-                        : commitRecord(request))
+                        ? coordinator.writer.commitBulkRows(streamIndex, request, this::checkNotCancelled)
+                        : commitRecord(request, this::checkNotCancelled))
                 .whenComplete((_, error) -> {
                     if (error != null && isConflict(error)) {
                         cluster.simulator.recordEvent("statement conflict", "");
@@ -221,8 +257,8 @@ final class SimulatedStatement {
                 });
     }
 
-    private CompletableFuture<CommitOutcome> commitRecord(CommitRequest request) {
-        return coordinator.host.commitRecord(streamIndex, request, _ -> {});
+    private CompletableFuture<CommitOutcome> commitRecord(CommitRequest request, Runnable retryCheck) {
+        return coordinator.host.commitRecord(streamIndex, request, _ -> retryCheck.run());
     }
 
     private static boolean isPlanOutdated(Throwable error) {

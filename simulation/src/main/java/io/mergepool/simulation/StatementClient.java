@@ -255,7 +255,7 @@ final class StatementClient implements Client {
                     if (request.getWritesCount() > 0 && simulator.drawBoolean(bulkProbability / 3)) {
                         simulator.recordEvent("blind bulk commit sent", "");
                         return node.writer.commitBulkRows(
-                                cluster.homeStreams.applyAsInt(shards.getFirst()), request.build());
+                                cluster.homeStreams.applyAsInt(shards.getFirst()), request.build(), () -> {});
                     }
                     return node.editor.commitRequest(shards.getFirst(), request);
                 },
@@ -301,14 +301,15 @@ final class StatementClient implements Client {
                                         changes),
                                 listReads(readShards, readsByKey ? readIds : List.of()));
                     };
-                    return new SimulatedStatement(
+                    SimulatedStatement statement = new SimulatedStatement(
                                     cluster,
                                     node,
                                     queriedShards,
                                     kind == StatementKind.INSERT,
                                     createRequestId(requestNumber),
                                     planner)
-                            .setUsesBulkCommit(simulator.drawBoolean(bulkProbability))
+                            .setUsesBulkCommit(simulator.drawBoolean(bulkProbability));
+                    return (simulator.drawBoolean(0.1) ? statement.useTransactionPolicy() : statement)
                             .executeStatement(simulator.drawMillis(0, maxEvaluationMillis));
                 },
                 () -> {

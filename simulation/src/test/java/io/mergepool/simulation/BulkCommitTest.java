@@ -607,10 +607,17 @@ class BulkCommitTest extends BulkScenario {
         return script.owner.host.commitRecord(0, request.build(), _ -> {});
     }
 
-    /** Returns the outcome of a bulk commit of the ids 1 and 2, whose second begin record waits for the pool. */
+    /** Returns the outcome of a bulk statement for the ids 1 and 2, whose second begin record waits for the pool. */
     private CompletableFuture<CommitOutcome> startBulkCommitWithConflict() {
-        CompletableFuture<CommitOutcome> outcome =
-                new Bulk(script.owner).stageUpserts(2, 1, 2).commitRows();
+        CompletableFuture<CommitOutcome> outcome = new SimulatedStatement(
+                        script.cluster,
+                        script.owner,
+                        List.of(SHARD),
+                        true,
+                        _ -> Map.of(SHARD, script.createUpserts(2, 1, 2)))
+                .setUsesBulkCommit(true)
+                .executeStatement(Duration.ZERO);
+        script.waitUntil(() -> script.getManifest().hasBulk());
         long firstBeginSlot = script.getManifest().getBulk().getBeginSlot();
         simulator.waitForResult(sendStatement(1, 1));
         beginBulkJob().installResult();
@@ -628,7 +635,7 @@ class BulkCommitTest extends BulkScenario {
         commitFeed(script.createUpserts(7, 2));
 
         assertThat(statement).isNotDone();
-        expectUpserts(2, 1, 2);
+        expectUpserts(2, 1);
         attempt.installResult();
         simulator.waitForResult(outcome);
         assertConflict(() -> simulator.waitForResult(statement));

@@ -12,6 +12,8 @@ import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
 import io.mergepool.testsupport.DetectsRemoval;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -75,6 +77,25 @@ class BulkOverlapTest extends BulkScenario {
         verifyFlushedRows();
         commitFeed(script.createUpserts(9, 2));
         verifyRows();
+    }
+
+    @DetectsRemoval(SafetyRule.BULK_COMMIT_RENUMBERS_NO_SNAPSHOT)
+    void keepsStatementWhoseSnapshotHasUnflushedRow() {
+        commitFeed(script.createUpserts(1, 1));
+        CommitRequest record = new Bulk(script.owner).stageUpserts(2, 2, 3).sortRows();
+        CompletableFuture<CommitOutcome> outcome = startPreparation(record, TASK_DURATION);
+        SimulatedStatement statement = new SimulatedStatement(
+                script.cluster, script.owner, List.of(SHARD), false, _ -> Map.of(SHARD, script.createUpserts(8, 1)));
+        CommitRequest firstEvaluation = simulator.waitForResult(statement.evaluateStatement(Duration.ofMillis(100)));
+        commitFeed(script.createUpserts(7, 1));
+        assertConflict(() -> simulator.waitForResult(statement.commitRequest(firstEvaluation)));
+        simulator.waitForResult(statement.executeStatement(Duration.ZERO));
+        script.expectedRows.put(1L, new TestTable.Row(8, 0));
+        assertThat(outcome).isNotDone();
+        expectUpserts(2, 2, 3);
+        simulator.waitForResult(outcome);
+
+        verifyFlushedRows();
     }
 
     @DetectsRemoval(SafetyRule.BULK_OVERLAP_RETAINS_TOMBSTONES)

@@ -5,13 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
+import io.mergepool.common.ErrorReason;
+import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatchBuilder;
 import io.mergepool.protocol.CommitRequest;
-import io.mergepool.protocol.ReadSet;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.TableRead;
 import io.mergepool.shard.write.BacklogBound;
@@ -148,14 +149,12 @@ class LeaderFairnessTest {
         var _ = createUpdate(id).executeStatement(Duration.ofMillis(20)).thenRun(() -> repeatUpdate(id));
     }
 
-    /** Returns the record of a transaction, which has no priority. */
     private CommitRequest evaluateTransaction(SimulatedStatement statement) {
-        CommitRequest request = evaluateStatement(statement);
-        return request.toBuilder()
-                .setReadSet(ReadSet.newBuilder()
-                        .setPosition(request.getReadSet().getPosition())
-                        .addAllTables(request.getReadSet().getTablesList()))
-                .build();
+        return evaluateStatement(statement.useTransactionPolicy());
+    }
+
+    private static boolean isKeyConflict(Throwable error) {
+        return GrpcErrors.toMergepoolException(error).getReason() == ErrorReason.KEY_CONFLICT;
     }
 
     @Test
@@ -169,7 +168,7 @@ class LeaderFairnessTest {
 
         assertThat(script.simulator.runUntil(commit::isDone, Duration.ofSeconds(5)))
                 .isTrue();
-        assertThat(commit.exceptionNow()).matches(SimulatedStatement::isConflict);
+        assertThat(commit.exceptionNow()).matches(LeaderFairnessTest::isKeyConflict);
     }
 
     /** Returns a statement whose record fills the budget for large records of {@link #restartWithSmallCapacity}. */
@@ -191,6 +190,11 @@ class LeaderFairnessTest {
                         () -> createLargeStatement().executeStatement(Duration.ZERO))
                 .limit(5)
                 .toList();
+        script.simulator.advanceTime(Duration.ofMillis(300));
+        CompletableFuture<?> write = script.commitRows(
+                script.createUpserts(1, LongStream.range(300, 600).toArray()));
+        script.simulator.advanceTime(Duration.ofMillis(300));
+        assertThat(write).isCompleted();
         script.simulator.advanceTime(Duration.ofSeconds(41));
         assertThat(laterCalls).noneMatch(CompletableFuture::isDone);
 
@@ -217,7 +221,7 @@ class LeaderFairnessTest {
 
         assertThat(script.simulator.runUntil(commit::isDone, Duration.ofSeconds(5)))
                 .isTrue();
-        assertThat(commit.exceptionNow()).matches(SimulatedStatement::isConflict);
+        assertThat(commit.exceptionNow()).matches(LeaderFairnessTest::isKeyConflict);
     }
 
     private CompletableFuture<?> commitRow(SimulatedNode sender, ShardId shard, int nameLength) {

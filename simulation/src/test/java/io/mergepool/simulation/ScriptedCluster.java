@@ -37,6 +37,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -163,8 +164,15 @@ final class ScriptedCluster {
     }
 
     ScriptedCluster(BacklogBound bound, TestTable table, RequestConfiguration requests) {
+        this(bound, table, requests, _ -> {});
+    }
+
+    /** @param setup runs before the first node starts */
+    ScriptedCluster(
+            BacklogBound bound, TestTable table, RequestConfiguration requests, Consumer<SimulatedCluster> setup) {
         cluster = new SimulatedCluster(
                 simulator, table, name -> createConfiguration(name, bound, requests, leaderCapacityBytes, assembly));
+        setup.accept(cluster);
         owner = startNode("first");
         createShard(SHARD, "tenant");
     }

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,20 +31,38 @@ final class ChangeEvaluator {
     private final Session session;
     private final RunningStatement statement;
     private final ReadTracker reads;
-    private final ChangeSet changes;
+    private final BiConsumer<TableDefinition, RowBatch> changeConsumer;
+    private @Nullable RowDigest digest;
     private long rowCount;
     private @Nullable RowBatch lastRows;
 
     ChangeEvaluator(Session session, RunningStatement statement, ReadTracker reads, ChangeSet changes) {
+        this(session, statement, reads, changes::addRows);
+    }
+
+    private ChangeEvaluator(
+            Session session,
+            RunningStatement statement,
+            ReadTracker reads,
+            BiConsumer<TableDefinition, RowBatch> changeConsumer) {
         this.session = session;
         this.statement = statement;
         this.reads = reads;
-        this.changes = changes;
+        this.changeConsumer = changeConsumer;
     }
 
-    /** For a statement that is not evaluated again. */
-    long evaluatePlan(StatementPlan.RowChanges plan) {
+    /** For a statement of a transaction. Adds the rows that its queries return to {@code rowDigest}. */
+    long evaluatePlan(StatementPlan.RowChanges plan, RowDigest rowDigest) {
+        digest = rowDigest;
         return evaluatePlan(plan, new SourceSnapshots());
+    }
+
+    /** Returns the {@link RowDigest} of an evaluation of {@code plan}, and discards its changes. */
+    static long digestPlan(
+            Session session, RunningStatement statement, ReadTracker reads, StatementPlan.RowChanges plan) {
+        RowDigest rowDigest = new RowDigest();
+        var _ = new ChangeEvaluator(session, statement, reads, (_, _) -> {}).evaluatePlan(plan, rowDigest);
+        return rowDigest.getHash();
     }
 
     /** Adds the rows of {@code plan} to the change set, and returns their number. Throws a CONFLICT if it loses its snapshot. */
@@ -146,15 +165,26 @@ final class ChangeEvaluator {
                 ? Batches.fromRows(values.rows().iterator(), values.types())
                 : session.executeQuery(plan, statement, reads)) {
             for (RowBatch rows = batches.readBatch(); rows != null; rows = batches.readBatch()) {
+                if (digest != null && !(plan instanceof PlanNode.Values)) {
+                    digest.addRows(rows, isSorted(plan));
+                }
                 consumer.accept(rows);
             }
         }
     }
 
+    /** Of the rows with one key, the last one applies. */
+    private static boolean isSorted(PlanNode plan) {
+        return plan instanceof PlanNode.Sort
+                || (plan.getInputs().size() == 1
+                        && !(plan instanceof PlanNode.Aggregate)
+                        && isSorted(plan.getInputs().getFirst()));
+    }
+
     private void addRows(TableDefinition table, RowBatch rows) {
         RowValidator.checkRowSizes(rows);
         statement.addRowCount(rows.rowCount());
-        changes.addRows(table, rows);
+        changeConsumer.accept(table, rows);
         rowCount += rows.rowCount();
         if (rows.rowCount() > 0) {
             lastRows = rows;

@@ -80,7 +80,7 @@ final class DmlExecution {
             });
         } catch (RuntimeException cause) {
             if (conflictPolicy != null) {
-                releasePriority(conflictPolicy);
+                releasePriority(session, conflictPolicy);
             }
             return commitFailure(GrpcErrors.toMergepoolException(cause));
         }
@@ -126,7 +126,11 @@ final class DmlExecution {
         // Those of an earlier plan have outdated definitions.
         sourceSnapshots = new SourceSnapshots();
         if (conflictPolicy == null) {
-            conflictPolicy = new ConflictPolicy(statement.getStatementId(), plan instanceof StatementPlan.Insert);
+            conflictPolicy = new ConflictPolicy(
+                    attempt == null
+                            ? statement.getStatementId()
+                            : ConflictPolicy.computeStatementId(attempt.requestId()),
+                    plan instanceof StatementPlan.Insert);
         }
         ConflictPolicy policy = conflictPolicy;
         try (RowQueues.Entry queueEntry = rowQueues.tryAddStatement(plan)) {
@@ -168,7 +172,7 @@ final class DmlExecution {
         }
         statement.startEvaluation();
         Duration startTime = stopwatch.elapsed();
-        ReadTracker reads = new ReadTracker(policy.isAsOfSnapshot() ? plan.table() : null);
+        ReadTracker reads = new ReadTracker(policy.isAsOfSnapshot() ? List.of(plan.table()) : List.of());
         try (ChangeSet changes = session.createChangeSet(statement::checkNotCancelled)) {
             ChangeEvaluator evaluator = new ChangeEvaluator(session, statement, reads, changes);
             long rowCount = evaluator.evaluatePlan(plan, sourceSnapshots);
@@ -180,7 +184,7 @@ final class DmlExecution {
             }
             if (rowCount == 0) {
                 // The statement takes effect at its snapshot, like a query.
-                releasePriority(policy);
+                releasePriority(session, policy);
                 if (!reads.hasReads()) {
                     catalog.confirmPlan();
                 }
@@ -189,7 +193,9 @@ final class DmlExecution {
                 }
             } else if (reads.hasReads()) {
                 request.setReadSet(policy.completeReadSet(
-                                reads.toReadSet(), stopwatch.elapsed().minus(startTime)))
+                                reads.toReadSet(),
+                                stopwatch.elapsed().minus(startTime),
+                                session.limits().queryTimeout().minus(stopwatch.elapsed())))
                         .addAllWrites(reads.listSnapshotSequences());
             }
             if (queueEntry != null && rowCount == 0) {
@@ -210,7 +216,8 @@ final class DmlExecution {
                 input = queueEntry.awaitRow()) {
             RowQueues.ChainedRow row = input.get();
             try (ChangeSet changes = session.createChangeSet(statement::checkNotCancelled)) {
-                ChangeEvaluator evaluator = new ChangeEvaluator(session, statement, new ReadTracker(null), changes);
+                ChangeEvaluator evaluator =
+                        new ChangeEvaluator(session, statement, new ReadTracker(List.of()), changes);
                 if (!tryChangeRow(statement, evaluator, plan, row.row())) {
                     queueEntry.offerRow(row);
                     continue;
@@ -259,7 +266,7 @@ final class DmlExecution {
     }
 
     /** The result is not awaited, because the priority expires anyway. */
-    private void releasePriority(ConflictPolicy policy) {
+    static void releasePriority(Session session, ConflictPolicy policy) {
         policy.createRelease()
                 .ifPresent(release -> Context.ROOT.run(() -> {
                     var _ = session.warehouse()

@@ -107,8 +107,16 @@ public final class StatementCache {
 
     private StatementPlan planStatement(
             Session session, RequestCatalog requestCatalog, String sql, List<@Nullable Object[]> parameterRows) {
+        return planStatement(session, requestCatalog, sql, parameterRows, readCurrentTime());
+    }
+
+    private StatementPlan planStatement(
+            Session session,
+            RequestCatalog requestCatalog,
+            String sql,
+            List<@Nullable Object[]> parameterRows,
+            Instant time) {
         ParsedStatement statement = parseStatement(session, sql);
-        Instant time = readCurrentTime();
         return runPlanningStep(
                 session,
                 sql,
@@ -251,15 +259,24 @@ public final class StatementCache {
     public long addToTransaction(Session session, Transaction transaction, String sql, @Nullable Object[] parameters) {
         RequestCatalog catalog = new RequestCatalog(session);
         long writeCount = transaction.getWriteCount();
+        List<@Nullable Object[]> parameterRows = Collections.singletonList(parameters.clone());
+        Instant time = readCurrentTime();
+        TransactionReads.RepeatableStatement source = new TransactionReads.RepeatableStatement(
+                (commitSession, action) -> startStatement(
+                        commitSession,
+                        sql,
+                        () -> action.applyAsLong((StatementPlan.RowChanges) planStatement(
+                                commitSession, new RequestCatalog(commitSession), sql, parameterRows, time))),
+                TransactionReads.estimateStatementBytes(sql, parameters));
         return catalog.runRequest(
                 () -> startStatement(
                         session,
                         sql,
                         () -> transaction.addStatement(
-                                (StatementPlan.RowChanges)
-                                        planStatement(session, catalog, sql, Collections.singletonList(parameters)),
+                                (StatementPlan.RowChanges) planStatement(session, catalog, sql, parameterRows, time),
                                 catalog,
-                                sql)),
+                                sql,
+                                source)),
                 () -> transaction.getWriteCount() == writeCount);
     }
 

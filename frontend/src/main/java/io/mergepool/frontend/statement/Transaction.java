@@ -2,6 +2,7 @@ package io.mergepool.frontend.statement;
 
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.mergepool.common.ErrorCode;
@@ -19,6 +20,7 @@ import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.ReadSet;
 import io.mergepool.protocol.RequestId;
 import io.mergepool.query.ChangeSet;
+import io.mergepool.query.ConflictPolicy;
 import io.mergepool.query.QueryCaller;
 import io.mergepool.query.QueryOptions;
 import io.mergepool.query.QueryRunner;
@@ -29,43 +31,47 @@ import io.mergepool.query.TableDefinition;
 import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.plan.TableStatistics;
 import io.mergepool.sql.plan.StatementPlan;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Statements whose changes are committed in one record. Each reads the latest committed rows, and is refused if it could read a
  * row that the transaction has written. The commit has the conflict rule of one statement that has read what all its changes have
- * read, at the earliest of their positions. For one thread at a time.
+ * read, at the earliest of their positions. Unless the leader finds a common key, it moves to a later position instead of failing; see
+ * {@link TransactionReads}. For one thread at a time.
  */
 public final class Transaction implements AutoCloseable {
-    private static final long READ_OBJECT_BYTES = 256;
-
     private static final long SAVEPOINT_BYTES = 2048;
     private static final long SAVEPOINT_TABLE_BYTES = 256;
 
-    private record Savepoint(
-            long writeCount, Map<Long, Long> rowCountsByTableId, long readPosition, int readCount, long readBytes) {
+    private record Savepoint(long writeCount, Map<Long, Long> rowCountsByTableId, TransactionReads.Savepoint reads) {
         long getSizeBytes() {
             return SAVEPOINT_BYTES + SAVEPOINT_TABLE_BYTES * rowCountsByTableId.size();
         }
     }
 
+    private final Session parent;
     private final Session session;
     private final Map<Long, WrittenKeys> writtenKeysByTableId = new HashMap<>();
-    private final ReadSet.Builder readSet = ReadSet.newBuilder().setPosition(Long.MAX_VALUE);
+    private final Map<Long, TableDefinition> writtenTablesById = new LinkedHashMap<>();
     private final Set<Long> positionalTableIds = new HashSet<>();
     private @Nullable TrackedChanges changes;
     private volatile @Nullable RunningStatement commitStatement;
     private long writeCount;
 
     public Transaction(Session parent) {
+        this.parent = parent;
         this.session = new Session(
                 parent.warehouse(),
                 new CheckedQueries(parent.queries(), writtenKeysByTableId),
@@ -90,24 +96,24 @@ public final class Transaction implements AutoCloseable {
     }
 
     /** Evaluates {@code plan}, and returns the number of rows that it changes. */
-    long addStatement(StatementPlan.RowChanges plan, RequestCatalog catalog, String sql) {
+    long addStatement(
+            StatementPlan.RowChanges plan,
+            RequestCatalog catalog,
+            String sql,
+            TransactionReads.RepeatableStatement source) {
         try (RunningStatement statement = session.queries().registerStatement(session.caller(), sql)) {
-            ReadTracker reads = new ReadTracker(null);
+            Stopwatch stopwatch = Stopwatch.createStarted();
+            ReadTracker reads = new ReadTracker(List.of());
+            RowDigest digest = new RowDigest();
             long rowCount = statement.runChange(() -> {
                 statement.startEvaluation();
-                return new ChangeEvaluator(session, statement, reads, getChanges()).evaluatePlan(plan);
+                return new ChangeEvaluator(session, statement, reads, getChanges()).evaluatePlan(plan, digest);
             });
             if (plan instanceof StatementPlan.Insert insert && insert.isPositional()) {
                 positionalTableIds.add(plan.table().tableId());
             }
             if (reads.hasReads()) {
-                ReadSet added = reads.toReadSet();
-                getChanges()
-                        .readMemory
-                        .reserveBytes(READ_OBJECT_BYTES * added.getTablesCount()
-                                + (long) Integer.BYTES * added.getSerializedSize());
-                readSet.setPosition(Math.min(readSet.getPosition(), added.getPosition()))
-                        .addAllTables(added.getTablesList());
+                getChanges().reads.addStatement(source, reads, digest.getHash(), stopwatch.elapsed());
             } else if (rowCount == 0) {
                 catalog.confirmPlan();
             }
@@ -129,24 +135,94 @@ public final class Transaction implements AutoCloseable {
         getChanges().rollBackToSavepoint();
     }
 
-    /** Blocks until the changes are durable. Throws an error with {@link ErrorReason#CONFLICT} if their inputs have changed. */
+    /** Blocks until the changes are durable. Throws an error with the reason CONFLICT or KEY_CONFLICT if their inputs have changed. */
     public void commitChanges() {
         if (writeCount > 0) {
-            CommitRequest.Builder request = CommitRequest.newBuilder();
-            request.getCatalogPreconditionBuilder().addAllPositionalTableIds(positionalTableIds);
-            if (readSet.getPosition() != Long.MAX_VALUE) {
-                request.setReadSet(readSet);
-            }
             try (RunningStatement statement = session.queries().registerStatement(session.caller(), "COMMIT")) {
                 commitStatement = statement;
-                var _ = statement.runChange(() -> statement
-                        .callCommit(() -> getChanges().commitChanges(null, request.build()))
-                        .join());
+                var _ = statement.runChange(() -> getChanges().reads.hasReads()
+                        ? commitReads(statement)
+                        : sendChanges(statement, CommitRequest.newBuilder()).join());
             } catch (RuntimeException cause) {
                 MergepoolException error = GrpcErrors.toMergepoolException(cause);
                 throw error.getReason() == ErrorReason.STALE_CATALOG ? RequestCatalog.createConflict(error) : error;
             }
         }
+    }
+
+    private CompletableFuture<CommitOutcome> sendChanges(RunningStatement statement, CommitRequest.Builder request) {
+        request.getCatalogPreconditionBuilder().addAllPositionalTableIds(positionalTableIds);
+        return statement.callCommit(() -> getChanges().commitChanges(null, request.build()));
+    }
+
+    private CommitOutcome commitReads(RunningStatement statement) {
+        ConflictPolicy policy = ConflictPolicy.createForTransaction(statement.getStatementId());
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        Duration timeout = session.limits().queryTimeout();
+        Duration evaluationTime = getChanges().reads.getEvaluationTime();
+        CommitRequest.Builder request =
+                CommitRequest.newBuilder().setReadSet(getChanges().reads.toReadSet());
+        try {
+            while (true) {
+                Duration startTime = stopwatch.elapsed();
+                request.setReadSet(
+                        policy.completeReadSet(request.getReadSet(), evaluationTime, timeout.minus(startTime)));
+                CompletableFuture<CommitOutcome> outcome = sendChanges(statement, request);
+                Duration encodingTime = stopwatch.elapsed().minus(startTime);
+                try {
+                    return outcome.join();
+                } catch (RuntimeException cause) {
+                    MergepoolException conflict = GrpcErrors.toMergepoolException(cause);
+                    startTime = stopwatch.elapsed();
+                    if (conflict.getReason() != ErrorReason.CONFLICT) {
+                        throw conflict;
+                    }
+                    policy.recordConflict();
+                    request = repeatStatements(
+                            statement,
+                            policy,
+                            conflict,
+                            () -> stopwatch.elapsed().compareTo(timeout) < 0);
+                    evaluationTime = encodingTime.plus(stopwatch.elapsed().minus(startTime));
+                }
+            }
+        } catch (RuntimeException error) {
+            if (GrpcErrors.toMergepoolException(error).getReason() != ErrorReason.KEY_CONFLICT) {
+                DmlExecution.releasePriority(session, policy);
+            }
+            throw error;
+        }
+    }
+
+    /** Returns the header for a later position. Throws {@code conflict} unless the statements read the same rows there. */
+    private CommitRequest.Builder repeatStatements(
+            RunningStatement statement, ConflictPolicy policy, MergepoolException conflict, BooleanSupplier hasTime) {
+        List<TableDefinition> writtenTables = List.copyOf(writtenTablesById.values());
+        while (hasTime.getAsBoolean()) {
+            statement.startEvaluation();
+            ReadTracker reads = new ReadTracker(policy.isAsOfSnapshot() ? writtenTables : List.of());
+            try {
+                Optional<ReadSet> readSet =
+                        getChanges().reads.tryRepeatStatements(parent, statement, writtenTables, reads);
+                if (readSet.isEmpty()) {
+                    break;
+                }
+                return CommitRequest.newBuilder().setReadSet(readSet.get()).addAllWrites(reads.listSnapshotSequences());
+            } catch (RuntimeException cause) {
+                checkNotCancelled();
+                MergepoolException error = GrpcErrors.toMergepoolException(cause);
+                if (!error.getCode().isRetriable() && error.getCode() != ErrorCode.CORRUPT_DATA) {
+                    // The statement has succeeded with other rows or tables.
+                    conflict.addSuppressed(error);
+                    break;
+                }
+                // CONFLICT is the reason for a lost snapshot.
+                if (error.getReason() != ErrorReason.CONFLICT) {
+                    throw error;
+                }
+            }
+        }
+        throw conflict;
     }
 
     private void checkNotCancelled() {
@@ -174,7 +250,7 @@ public final class Transaction implements AutoCloseable {
     private final class TrackedChanges implements ChangeSet {
         private final ChangeSet delegate = session.createChangeSet(Transaction.this::checkNotCancelled);
         private final MemoryReservation memory = session.createReservation(MemoryUse.STATEMENT);
-        private final MemoryReservation readMemory = memory.createChild();
+        private final TransactionReads reads = new TransactionReads(memory);
         private final List<Savepoint> savepoints = new ArrayList<>();
 
         /** A failure after which {@link #delegate} may lack earlier rows. No rollback to a savepoint clears it. */
@@ -184,6 +260,7 @@ public final class Transaction implements AutoCloseable {
         public void addRows(TableDefinition table, RowBatch rows) {
             if (rows.rowCount() > 0) {
                 writeCount++;
+                writtenTablesById.putIfAbsent(table.tableId(), table);
                 writtenKeysByTableId
                         .computeIfAbsent(table.tableId(), _ -> new WrittenKeys(table.schema(), memory.createChild()))
                         .addRows(table, rows);
@@ -216,9 +293,7 @@ public final class Transaction implements AutoCloseable {
             Savepoint savepoint = new Savepoint(
                     writeCount,
                     Map.copyOf(Maps.transformValues(writtenKeysByTableId, WrittenKeys::getRowCount)),
-                    readSet.getPosition(),
-                    readSet.getTablesCount(),
-                    readMemory.getUsedBytes());
+                    reads.createSavepoint());
             memory.reserveBytes(savepoint.getSizeBytes());
             savepoints.add(savepoint);
             if (storageError == null) {
@@ -242,11 +317,8 @@ public final class Transaction implements AutoCloseable {
                     keys.truncateKeys(savepoint.rowCountsByTableId().getOrDefault(tableId, 0L)));
             writtenKeysByTableId.values().removeIf(keys -> keys.getRowCount() == 0);
             positionalTableIds.retainAll(writtenKeysByTableId.keySet());
-            readSet.setPosition(savepoint.readPosition());
-            while (readSet.getTablesCount() > savepoint.readCount()) {
-                readSet.removeTables(readSet.getTablesCount() - 1);
-            }
-            readMemory.setBytes(savepoint.readBytes());
+            writtenTablesById.keySet().retainAll(writtenKeysByTableId.keySet());
+            reads.rollBackToSavepoint(savepoint.reads());
             if (storageError == null) {
                 delegate.rollBackToSavepoint();
             }

@@ -23,6 +23,7 @@ import io.mergepool.query.Session;
 import io.mergepool.query.TableDefinition;
 import io.mergepool.query.TableRows;
 import io.mergepool.shard.bulk.BulkCommit;
+import io.mergepool.shard.ledger.CommitRecords;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -250,8 +251,14 @@ final class BulkChangeSet implements ChangeSet {
             return session.warehouse().commitRecord(emptyWrites, requestId, header);
         }
         Executor executor = Context.current().fixedContextExecutor(Thread::startVirtualThread);
+        CommitRequest.Builder identifiedHeader = header.toBuilder();
+        if (requestId != null) {
+            identifiedHeader
+                    .getRecordBuilder()
+                    .mergeRequest(CommitRecords.createIdentity(requestId).build());
+        }
         return commit.commitRows(
-                header,
+                identifiedHeader.build(),
                 emptyWrites.stream().allMatch(write -> write.table().schema().versioning() != null),
                 this::checkWait,
                 record -> CompletableFuture.runAsync(this::checkWait, executor)

@@ -70,7 +70,7 @@ public enum SqlState {
             case VALUE_OUT_OF_RANGE -> NUMERIC_VALUE_OUT_OF_RANGE;
             case DIVISION_BY_ZERO -> DIVISION_BY_ZERO;
             case NOT_NULL_VIOLATION -> NOT_NULL_VIOLATION;
-            case CONFLICT -> SERIALIZATION_FAILURE;
+            case CONFLICT, KEY_CONFLICT -> SERIALIZATION_FAILURE;
             default ->
                 switch (error.getCode()) {
                     case INVALID_ARGUMENT -> SYNTAX_ERROR_OR_ACCESS_RULE_VIOLATION;

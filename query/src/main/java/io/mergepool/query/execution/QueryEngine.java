@@ -19,7 +19,6 @@ import io.mergepool.protocol.QuerySelection;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.query.QueryCaller;
 import io.mergepool.query.QueryOptions;
-import io.mergepool.query.ReadTracker;
 import io.mergepool.query.RunningStatement;
 import io.mergepool.query.StartedQuery;
 import io.mergepool.query.TableDefinition;
@@ -233,10 +232,10 @@ public final class QueryEngine implements AutoCloseable {
                 memory.createReservation(options.tenantName(), MemoryUse.STATEMENT, options.memoryLimitBytes());
         ScanPlans scanPlans = new ScanPlans(reservation);
         PlanCost cost = PlanCost.measurePlan(plan);
-        Optional<TableDefinition> sequenceTable =
-                Optional.ofNullable(options.reads()).flatMap(ReadTracker::findSequenceTable);
+        List<TableDefinition> sequenceTables =
+                options.reads() == null ? List.of() : options.reads().listSequenceTables();
         List<PlanNode> roots = new ArrayList<>(List.of(plan));
-        sequenceTable.ifPresent(table -> roots.add(createScanOfAllShards(table)));
+        sequenceTables.forEach(table -> roots.add(createScanOfAllShards(table)));
         options.heldTables().forEach(table -> roots.add(createScanOfAllShards(table)));
         SequencedMap<QueryNode, List<ShardId>> shardsByNode;
         try {
@@ -267,7 +266,7 @@ public final class QueryEngine implements AutoCloseable {
         if (nodes.size() > 1 && ScanPlans.hasJoin(plan)) {
             message.putAllOwnersByTableId(scanPlans.listShardOwners(shards));
         }
-        if (sequenceTable.isPresent()) {
+        if (!sequenceTables.isEmpty()) {
             message.setSequenceCount(shards.stream().mapToInt(List::size).sum());
         }
         message.setListedId(options.queryId())

@@ -40,6 +40,9 @@ public final class BulkApplier implements ShardLog.Subscriber {
     /** The slot of the commit record that is being applied, or Long.MAX_VALUE. */
     private long commitSlot = Long.MAX_VALUE;
 
+    /** The highest sequence as of which a statement's entry applies. */
+    private long maxSnapshotSequence;
+
     public BulkApplier(HostContext context, OwnedShard shard, LogApplier applier) {
         this.context = context;
         this.shard = shard;
@@ -60,13 +63,7 @@ public final class BulkApplier implements ShardLog.Subscriber {
         if (step.hasCommittedBeginSlot() && !BulkManifests.hasOverlap(shard.getManifest(), position.firstSlot())) {
             commitSlot = position.firstSlot();
             shard.getBulkPreparer().handleCommitRecord();
-            applier.runAfterDeliveries(() -> {
-                if (!release.isDone()) {
-                    shard.getFlusher().cancelFlushes();
-                    shard.getManifestWriter()
-                            .runAfterEdits(() -> applyCommit(step.getCommittedBeginSlot(), position.endSlot()));
-                }
-            });
+            applier.runAfterDeliveries(() -> endFlushes(step.getCommittedBeginSlot(), position.endSlot()));
             return;
         }
         if (step.hasBegin()) {
@@ -74,7 +71,34 @@ public final class BulkApplier implements ShardLog.Subscriber {
         } else if (step.hasAbortedBeginSlot()) {
             shard.getBulkSorter().endReservations(step.getAbortedBeginSlot());
         }
+        for (LogEntry entry : batches) {
+            maxSnapshotSequence =
+                    Math.max(maxSnapshotSequence, entry.getSnapshot().getSequence());
+        }
         applier.handleBatches(position, batches);
+    }
+
+    /** The next epoch gives the unflushed rows new sequences, so it must replay no statement whose snapshot includes one of them. */
+    private void endFlushes(long beginSlot, long nextSlot) {
+        if (release.isDone()) {
+            return;
+        }
+        if (hasUnflushedSnapshot()) {
+            context.handleResult(
+                    shard.getFlusher().flushAll(),
+                    _ -> context.scheduleTask(
+                            hasUnflushedSnapshot() ? RETRY_DELAY : Duration.ZERO,
+                            () -> endFlushes(beginSlot, nextSlot)));
+        } else {
+            shard.getFlusher().cancelFlushes();
+            shard.getManifestWriter().runAfterEdits(() -> applyCommit(beginSlot, nextSlot));
+        }
+    }
+
+    private boolean hasUnflushedSnapshot() {
+        return maxSnapshotSequence > shard.getManifest().getFlushedSequence()
+                && applier.findOldestUnflushedSlot() != Long.MAX_VALUE
+                && SafetyRule.BULK_COMMIT_RENUMBERS_NO_SNAPSHOT.isEnforced();
     }
 
     private void applyCommit(long beginSlot, long nextSlot) {

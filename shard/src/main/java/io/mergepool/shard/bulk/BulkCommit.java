@@ -2,6 +2,8 @@ package io.mergepool.shard.bulk;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import io.mergepool.common.Backoff;
 import io.mergepool.common.ErrorCode;
@@ -17,6 +19,7 @@ import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ReadSet;
+import io.mergepool.protocol.RequestIdentity;
 import io.mergepool.protocol.ShardBatch;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StagedRows;
@@ -54,6 +57,8 @@ public final class BulkCommit implements AutoCloseable {
 
     /** For how long other statements wait for a bulk commit that has had a conflict, after its last progress. */
     public static final Duration PRIORITY_WITHOUT_PROGRESS = Duration.ofSeconds(5);
+
+    private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(2);
 
     private static final Backoff POLL_BACKOFF = Backoff.ofMillis(50, 400);
 
@@ -155,9 +160,12 @@ public final class BulkCommit implements AutoCloseable {
             Function<CommitRequest, CompletableFuture<CommitOutcome>> sender) {
         CommitRequest begin = createBeginRecord(header, hasVersionColumns);
         return caller.callAsync(() -> context.continueOnLoop(HostContext.combineFutures(uploads))
-                        .thenCompose(_ -> logBeginRecord(begin, waitCheck, 0))
+                        .thenCompose(
+                                _ -> context.continueOnLoop(log.commitRecord(streamIndex, begin, _ -> waitCheck.run())))
+                        .thenApply(CommitOutcome::getBeginSlot)
                         .thenCompose(beginSlot -> {
                             openBeginSlot = OptionalLong.of(beginSlot);
+                            scheduleRenewal(beginSlot, begin.getWrites(0));
                             return awaitSortedFiles(beginSlot, waitCheck)
                                     .thenCompose(_ -> logCommitRecord(
                                             () -> sender.apply(createCommitRecord(header, beginSlot)), waitCheck));
@@ -169,16 +177,21 @@ public final class BulkCommit implements AutoCloseable {
                         : CompletableFuture.failedFuture(error));
     }
 
+    /** The attempts of a request with an identity share one position in the leader's queue. */
     private ReadSet getReadSet(CommitRequest header) {
-        return header.hasReadSet()
-                ? header.getReadSet()
-                : ReadSet.newBuilder()
-                        .setStatementId(Hashing.farmHashFingerprint64()
-                                        .hashUnencodedChars(bulkId)
-                                        .asLong()
-                                | 1)
-                        .setPriorityMillis(PRIORITY_WITHOUT_PROGRESS.toMillis())
-                        .build();
+        if (header.hasReadSet()) {
+            return header.getReadSet();
+        }
+        RequestIdentity request = header.getRecord().getRequest();
+        HashFunction hash = Hashing.farmHashFingerprint64();
+        HashCode statementId = request.getProducerHash() == 0
+                ? hash.hashUnencodedChars(bulkId)
+                : hash.hashBytes(request.toByteArray());
+        return ReadSet.newBuilder()
+                .setStatementId(statementId.asLong() | 1)
+                .setPriorityMillis(PRIORITY_WITHOUT_PROGRESS.toMillis())
+                .setIsBlind(true)
+                .build();
     }
 
     private CommitRequest createBeginRecord(CommitRequest header, boolean hasVersionColumns) {
@@ -199,20 +212,17 @@ public final class BulkCommit implements AutoCloseable {
                 }
             }
         }
-        CommitRequest.Builder request = CommitRequest.newBuilder()
+        return CommitRequest.newBuilder()
                 .setRecord(CommitRecord.newBuilder().setTenantName(tenantName))
-                .addAllWrites(createWrites(shard -> BulkStep.newBuilder()
-                        .setStatementId(getReadSet(header).getStatementId())
-                        .setBegin(requireNonNull(rowsByShard.get(shard)))));
-        if (header.hasReadSet()) {
-            // Merges keep the tombstones of a table with a version column, so the owners find the deleted keys.
-            request.setReadSet(header.getReadSet().toBuilder()
-                    .setBlindWriteRule(
-                            hasVersionColumns && rule == ReadSet.BlindWriteRule.SKIP_UPSERTED_KEYS
-                                    ? ReadSet.BlindWriteRule.SKIP_READ_KEYS
-                                    : rule));
-        }
-        return request.build();
+                .addAllWrites(
+                        createWrites(shard -> BulkStep.newBuilder().setBegin(requireNonNull(rowsByShard.get(shard)))))
+                // Merges keep the tombstones of a table with a version column, so the owners find the deleted keys.
+                .setReadSet(getReadSet(header).toBuilder()
+                        .setBlindWriteRule(
+                                hasVersionColumns && rule == ReadSet.BlindWriteRule.SKIP_UPSERTED_KEYS
+                                        ? ReadSet.BlindWriteRule.SKIP_READ_KEYS
+                                        : rule))
+                .build();
     }
 
     /** The begin record had no conflict, and the owners order the rows against later blind writes, so only later statements conflict. */
@@ -240,14 +250,22 @@ public final class BulkCommit implements AutoCloseable {
         return writes.values().stream().map(TableWrite.Builder::build).toList();
     }
 
-    private CompletableFuture<Long> logBeginRecord(CommitRequest begin, Runnable waitCheck, int retryIndex) {
-        return context.continueOnLoop(log.commitRecord(streamIndex, begin, _ -> waitCheck.run()))
-                .thenApply(CommitOutcome::getBeginSlot)
-                .exceptionallyCompose(error ->
-                        GrpcErrors.toMergepoolException(error).getReason() == ErrorReason.BULK_COMMIT_IN_PROGRESS
-                                ? awaitBackoff(waitCheck, retryIndex)
-                                        .thenCompose(_ -> logBeginRecord(begin, waitCheck, retryIndex + 1))
-                                : CompletableFuture.failedFuture(error));
+    /** The leader ends a begin record that is not renewed, once another one waits for it. */
+    private void scheduleRenewal(long beginSlot, TableWrite write) {
+        context.scheduleTask(RENEWAL_INTERVAL, () -> {
+            if (!isClosed && openBeginSlot.equals(OptionalLong.of(beginSlot))) {
+                CommitRequest.Builder renewal = CommitRequest.newBuilder();
+                renewal.getRecordBuilder().setTenantName(tenantName);
+                renewal.addWritesBuilder()
+                        .setTableId(write.getTableId())
+                        .addBatchesBuilder()
+                        .setShardIndex(write.getBatches(0).getShardIndex())
+                        .setBulk(BulkStep.newBuilder().setRenewedBeginSlot(beginSlot));
+                context.handleResult(
+                        log.commitRecord(streamIndex, renewal.build(), _ -> {}).exceptionally(_ -> null),
+                        _ -> scheduleRenewal(beginSlot, write));
+            }
+        });
     }
 
     private CompletableFuture<Void> awaitBackoff(Runnable waitCheck, int retryIndex) {

@@ -4,6 +4,7 @@ import io.mergepool.format.key.Keys;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,8 +68,8 @@ final class AccessBlock {
         return SUMMARY_OVERHEAD_BYTES + (summary.filter == null ? 0 : (long) Long.BYTES * summary.filter.length);
     }
 
-    /** Returns whether an access from {@code firstSlot} on, outside the chain {@code chainId}, may have one of the keys. */
-    boolean hasAccess(KeyMatcher matcher, long firstSlot, long chainId) {
+    /** Returns whether an access from {@code firstSlot} on that passes {@code filter} may have one of the keys. */
+    boolean hasAccess(KeyMatcher matcher, long firstSlot, Predicate<Access> filter) {
         if (!mayHaveKeys(matcher.keys)) {
             return false;
         }
@@ -76,7 +77,7 @@ final class AccessBlock {
             if (access.slot < firstSlot) {
                 break;
             }
-            if ((access.chainId == 0 || access.chainId != chainId) && matcher.overlapsKeys(access.keys)) {
+            if (filter.test(access) && matcher.overlapsKeys(access.keys)) {
                 return true;
             }
         }

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * The keys of one kind of access by a term's latest records, in bounded memory. An evicted access counts as one of its whole
@@ -86,13 +87,27 @@ final class AccessWindow {
         if (lastEvictedSlot >= readSet.getPosition() && SafetyRule.EVICTED_ACCESS_CONFLICTS.isEnforced()) {
             return true;
         }
+        return searchBlocks(
+                matcher,
+                firstUncheckedSlot,
+                access -> access.chainId() == 0 || access.chainId() != readSet.getChainId());
+    }
+
+    /** Returns whether an access from {@code firstSlot} on has one of the key hashes of {@code matcher}. */
+    boolean hasKeyAccess(KeyMatcher matcher, long firstSlot) {
+        return matcher.keys.keyHashes() != null
+                && searchBlocks(matcher, firstSlot, access -> access.keys().keyHashes() != null);
+    }
+
+    private boolean searchBlocks(KeyMatcher matcher, long firstSlot, Predicate<AccessBlock.Access> filter) {
+        TableAccesses table = tablesById.get(matcher.keys.tableId());
         if (table != null) {
             for (AccessBlock block : table.blocks.reversed()) {
-                if (block.getLastSlot() < firstUncheckedSlot) {
+                if (block.getLastSlot() < firstSlot) {
                     break;
                 }
                 long previousBytes = block.getSummaryBytes();
-                boolean hasAccess = block.hasAccess(matcher, firstUncheckedSlot, readSet.getChainId());
+                boolean hasAccess = block.hasAccess(matcher, firstSlot, filter);
                 accessBytes += block.getSummaryBytes() - previousBytes;
                 if (hasAccess) {
                     return true;

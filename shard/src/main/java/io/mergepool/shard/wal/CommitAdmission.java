@@ -32,6 +32,9 @@ import java.util.concurrent.CompletableFuture;
 final class CommitAdmission implements StatementAdmission.Calls {
     // In leader timeouts. The sender of a record that has waited this long checks the catalog, and sends it again.
     private static final double MAX_WAIT = 20;
+    /** Its sender then also checks the request's deadline and cancellation. The request keeps its position. */
+    private static final double MAX_QUEUED_WAIT = 2;
+
     private static final double MAX_WAIT_WITHOUT_OWNER = 2;
     private static final double OWNER_TIMEOUT = 1;
     private static final double PREPARING_OWNER_TIMEOUT = 10;
@@ -71,16 +74,21 @@ final class CommitAdmission implements StatementAdmission.Calls {
                 Math.min(term.host.configuration.backlogBound().maxBytes() / 4, records.getBudgetBytes()),
                 records.getMaxSmallRecordBytes());
         this.demands = demands;
-        this.bulkCommits = new OpenBulkCommits(term, shards);
         this.retries = new CommitRetries(term, pipeline, this::tryCommit);
-        this.statements = new StatementAdmission(term, shards, pipeline, bulkCommits, retries, this);
+        this.statements = new StatementAdmission(term, shards, pipeline, retries, this);
+        this.bulkCommits = statements.bulkCommits;
         this.lastDemandId = term.number << DEMAND_NUMBER_BITS;
     }
 
     void handleCommit(LogRequest request, CompletableFuture<LogResponse> result) {
         PendingCommit commit = new PendingCommit(request, index, result, createDemandId(), term.loop.getNanoTime());
-        bulkCommits.removeAbandonedBegins(commit);
-        tryCommit(commit);
+        if (statements.handleArrival(commit)) {
+            result.complete(LogResponse.newBuilder()
+                    .setOutcome(CommitOutcome.getDefaultInstance())
+                    .build());
+        } else {
+            tryCommit(commit);
+        }
     }
 
     /** Returns a part of a ProposedCommit. Nobody reads its result. */
@@ -272,16 +280,8 @@ final class CommitAdmission implements StatementAdmission.Calls {
                 error -> refuseCommit(commit, error));
     }
 
-    /** Returns false if {@code commit} is a progress report, repeats an open begin record, or is refused. */
+    /** Returns false if {@code commit} repeats an open begin record, or is refused. */
     private boolean checkBulkStep(PendingCommit commit) {
-        Optional<BulkStep> report = OpenBulkCommits.findStep(commit).filter(BulkStep::hasProgressingBeginSlot);
-        if (report.isPresent()) {
-            bulkCommits
-                    .findStatementId(commit, report.get().getProgressingBeginSlot())
-                    .ifPresent(id -> statements.priorities.recordBulkProgress(commit.record.getTenantName(), id));
-            answerCommit(commit, LogResponse.newBuilder().setOutcome(CommitOutcome.getDefaultInstance()));
-            return false;
-        }
         Optional<CommitOutcome> outcome = bulkCommits.findBeginOutcome(commit);
         if (outcome.isPresent()) {
             stopWaiting(commit);
@@ -305,7 +305,12 @@ final class CommitAdmission implements StatementAdmission.Calls {
         if (isWaiting) {
             retries.setConditions(commit, conditions, needsCapacity);
         } else {
-            refuseCommit(commit, createRepeatError("too many of the tenant's records are waiting"));
+            refuseCommit(
+                    commit,
+                    new MergepoolException(
+                            ErrorCode.NOT_OWNER,
+                            ErrorReason.LEADER_MEMORY_FULL,
+                            "Too many of the tenant's records are waiting in log stream " + term.streamIndex));
         }
         return isWaiting;
     }
@@ -332,10 +337,6 @@ final class CommitAdmission implements StatementAdmission.Calls {
         }
         if (bulkStep.isPresent()) {
             bulkCommits.recordStep(commit, bulkStep.get(), pipeline.getOpenSlot());
-            if (bulkStep.get().hasBegin()) {
-                statements.priorities.recordBulkProgress(
-                        commit.record.getTenantName(), bulkStep.get().getStatementId());
-            }
         }
         if (bulkStep.isEmpty() || bulkStep.get().hasCommittedBeginSlot()) {
             statements.recordCommit(commit);
@@ -485,6 +486,8 @@ final class CommitAdmission implements StatementAdmission.Calls {
         for (PendingCommit commit : waitingCommits.listCommits()) {
             if (commit.isDelayedByStatement && commit.statementKeys != null) {
                 statements.priorities.keepQueuedPriority(commit);
+            } else if (isBeingPrepared(commit)) {
+                bulkCommits.recordPreparation(commit);
             }
             Optional<ShardId> shard = term.hasElapsed(commit.arrivalNanos, MAX_WAIT_WITHOUT_OWNER)
                     ? findShardWithoutOwner(commit)
@@ -497,12 +500,12 @@ final class CommitAdmission implements StatementAdmission.Calls {
                         CommitMessages.createRefusal(error).toBuilder()
                                 .setUnavailableShard(shard.get())
                                 .build());
-            } else if (term.hasElapsed(commit.arrivalNanos, MAX_WAIT)) {
+            } else if (term.hasElapsed(commit.arrivalNanos, commit.isQueued() ? MAX_QUEUED_WAIT : MAX_WAIT)) {
                 refuseCommit(
                         commit,
                         createRepeatError(
                                 commit.isDelayedByStatement
-                                        ? "a conflicting statement is still running"
+                                        ? "a conflicting request is still running"
                                         : "an owner of its shards or the store is behind"));
             } else {
                 // No signal announces a deadline, a revocation, an edit or a committed attempt of the same request.

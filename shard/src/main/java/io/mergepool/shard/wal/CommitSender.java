@@ -9,6 +9,7 @@ import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.CommitRefusal;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
+import io.mergepool.protocol.ReadSet;
 import io.mergepool.protocol.ReservationRequest;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.HostContext;
@@ -53,6 +54,7 @@ public final class CommitSender {
     private static final Duration DELAY_PER_BYTE = Duration.ofNanos(10);
 
     private static final Duration WITHDRAWAL_INTERVAL = Duration.ofMillis(200);
+    private static final Duration MIN_QUEUED_WAIT = Duration.ofMillis(500);
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final Duration OVERLOAD_RETRY_AFTER = Duration.ofSeconds(1);
 
@@ -62,6 +64,7 @@ public final class CommitSender {
     private final RetryCheck retryCheck;
     private final Supplier<CompletableFuture<?>> repeatConfirmation;
 
+    private final long creationNanos;
     private final CompletableFuture<LogResponse> result = new CompletableFuture<>();
     /** The time of the first call, or of the last answer that the record is queued behind a statement. */
     private long startNanos;
@@ -90,7 +93,8 @@ public final class CommitSender {
         this.connection = connection;
         this.request = request;
         this.retryCheck = retryCheck;
-        this.startNanos = context.loop.getNanoTime();
+        this.creationNanos = context.loop.getNanoTime();
+        this.startNanos = creationNanos;
     }
 
     CompletableFuture<LogResponse> sendRequest() {
@@ -129,8 +133,8 @@ public final class CommitSender {
                         return;
                     }
                     hasFailedCall |= error != null;
-                    if (error == null && response.getRefusal().getIsQueued()) {
-                        startNanos = context.loop.getNanoTime();
+                    if (error == null && !tryStayQueued(response.getRefusal())) {
+                        return;
                     }
                     scheduleRetry(
                             error == null
@@ -205,11 +209,13 @@ public final class CommitSender {
     private void handleRefusal(CommitRefusal refusal) {
         MergepoolException error = CommitMessages.createError(refusal);
         if (error.getCode() == ErrorCode.NOT_OWNER) {
-            if (refusal.getIsQueued()) {
-                startNanos = context.loop.getNanoTime();
+            if (!tryStayQueued(refusal)) {
+                return;
             }
             scheduleRetry(error, Optional.of(refusal.getUnavailableShard()).filter(_ -> refusal.hasUnavailableShard()));
-        } else if ((error.getReason() == ErrorReason.CONFLICT || error.getReason() == ErrorReason.STALE_CATALOG)
+        } else if ((error.getReason() == ErrorReason.CONFLICT
+                        || error.getReason() == ErrorReason.KEY_CONFLICT
+                        || error.getReason() == ErrorReason.STALE_CATALOG)
                 && (request.getCommit().getRecord().hasRequest() || isBeginRecord())
                 && !request.getCommit().hasCatalogEdit()) {
             // The record changes no row or is no repeat, and a call that is still in flight meets the same refusal.
@@ -218,6 +224,28 @@ public final class CommitSender {
         } else {
             failCommit(error);
         }
+    }
+
+    /** Returns false if it has failed the record, which is still queued at its request's deadline. */
+    private boolean tryStayQueued(CommitRefusal refusal) {
+        if (!refusal.getIsQueued()) {
+            return true;
+        }
+        ReadSet readSet = request.getCommit().getReadSet();
+        if (readSet.hasTimeoutMillis()
+                && context.hasElapsed(creationNanos, Duration.ofMillis(readSet.getTimeoutMillis()))
+                && SafetyRule.QUEUED_RECORD_ENDS_AT_ITS_DEADLINE.isEnforced()) {
+            failCommit(
+                    new MergepoolException(
+                            ErrorCode.RETRY_LATER,
+                            ErrorReason.CONFLICT,
+                            "No row was changed, because an earlier conflicting request was still running at the query timeout"));
+            return false;
+        }
+        // Later records wait while this one is not at the leader, which has not returned it at once.
+        retryIndex = context.hasElapsed(startNanos, MIN_QUEUED_WAIT) ? 0 : retryIndex;
+        startNanos = context.loop.getNanoTime();
+        return true;
     }
 
     private boolean isBeginRecord() {

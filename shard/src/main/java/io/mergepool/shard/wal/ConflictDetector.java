@@ -6,6 +6,7 @@ import io.mergepool.protocol.ReadSet.BlindWriteRule;
 import io.mergepool.protocol.TableWrite;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Decides whether a statement's record can still take effect as if it had been logged at its snapshot's position. See
@@ -21,7 +22,9 @@ final class ConflictDetector {
     private final AccessWindow statementWrites;
     private final AccessWindow blindUpserts;
     private final AccessWindow blindDeletes;
-    /** A subset of statementWrites, which only tells the cause of a refusal. */
+    /** They change the sequences of their tables, so no statement commits as of an earlier snapshot. */
+    private final AccessWindow blindBulkWrites;
+    /** A subset of statementWrites, which tells the cause of a refusal, and alone conflicts with blind rows. */
     private final AccessWindow tableChanges;
 
     private long periodStartNanos;
@@ -36,11 +39,16 @@ final class ConflictDetector {
         this.statementWrites = new AccessWindow(maxBytes / 8);
         this.blindUpserts = new AccessWindow(maxBytes / 2);
         this.blindDeletes = new AccessWindow(maxBytes / 4);
+        this.blindBulkWrites = new AccessWindow(maxBytes / 16);
         this.tableChanges = new AccessWindow(maxBytes / 8);
     }
 
     void recordCommit(PendingCommit commit, long slot) {
         StatementKeys statement = commit.statementKeys;
+        if (statement != null && commit.readSet.getIsBlind()) {
+            statement.writes().forEach(write -> blindBulkWrites.addAccess(slot, write.keys, 0));
+            return;
+        }
         if (statement != null) {
             statement.reads().forEach(read -> statementReads.addAccess(slot, read.keys, commit.readSet.getChainId()));
             statement
@@ -79,6 +87,12 @@ final class ConflictDetector {
      * @param areTombstonesHeld see {@link TombstoneHolds#coversSnapshot}. Once it is false for a record, it stays false
      */
     boolean hasConflict(PendingCommit commit, StatementKeys keys, long openSlot, boolean areTombstonesHeld) {
+        if (commit.readSet.getIsBlind() && commit.isBeginRecord()) {
+            return false;
+        }
+        if (commit.readSet.getIsBlind() && SafetyRule.BLIND_BULK_COMMIT_IGNORES_STATEMENTS.isEnforced()) {
+            return hasTableChange(commit, keys);
+        }
         BlindWriteRule rule = commit.readSet.getBlindWriteRule();
         boolean skipsDeletedKeys = rule == BlindWriteRule.SKIP_READ_KEYS
                 || (rule == BlindWriteRule.SKIP_UPSERTED_KEYS && areTombstonesHeld);
@@ -92,6 +106,8 @@ final class ConflictDetector {
                                 && SafetyRule.STATEMENT_WRITE_CONFLICTS_WITH_WRITE.isEnforced())
                         || (hasAccess(statementReads, keys.writes(), commit)
                                 && SafetyRule.STATEMENT_READ_CONFLICTS_WITH_WRITE.isEnforced())
+                        || (hasAccess(blindBulkWrites, keys.writes(), commit)
+                                && SafetyRule.BLIND_BULK_COMMIT_CONFLICTS_WITH_WRITE.isEnforced())
                         || (!skipsDeletedKeys
                                 && hasAccess(blindDeletes, keys.writes(), commit)
                                 && SafetyRule.BLIND_DELETE_CONFLICTS_WITH_WRITE.isEnforced())
@@ -105,6 +121,17 @@ final class ConflictDetector {
         return hasConflict;
     }
 
+    /** Returns whether a record with the rule REFUSE has a conflict that a common key hash proves. */
+    boolean hasKeyConflict(PendingCommit commit, StatementKeys keys) {
+        return hasKeyAccess(statementWrites, keys.reads(), commit)
+                || Stream.of(statementWrites, statementReads, blindUpserts, blindDeletes)
+                        .anyMatch(window -> hasKeyAccess(window, keys.writes(), commit));
+    }
+
+    private static boolean hasKeyAccess(AccessWindow window, List<KeyMatcher> keys, PendingCommit commit) {
+        return Iterables.any(keys, matcher -> window.hasKeyAccess(matcher, commit.firstUncheckedSlot));
+    }
+
     private static boolean hasAccess(AccessWindow window, List<KeyMatcher> keys, PendingCommit commit) {
         return Iterables.any(keys, matcher -> window.hasAccess(matcher, commit.readSet, commit.firstUncheckedSlot));
     }
@@ -114,6 +141,7 @@ final class ConflictDetector {
                 + statementWrites.getSizeBytes()
                 + blindUpserts.getSizeBytes()
                 + blindDeletes.getSizeBytes()
+                + blindBulkWrites.getSizeBytes()
                 + tableChanges.getSizeBytes();
     }
 }

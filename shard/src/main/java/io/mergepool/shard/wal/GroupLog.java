@@ -80,6 +80,7 @@ public final class GroupLog implements TenantCatalogs {
     private final HostContext context;
     private final StreamLeaders leaders;
     private final OwnerUploadMonitor uploadMonitor;
+    private final PriorityRenewals priorityRenewals;
     private final Map<Integer, StreamFollower> followersByStream = new ConcurrentSkipListMap<>();
     private final List<IntConsumer> catalogListeners = new CopyOnWriteArrayList<>();
     private volatile boolean isIsolated;
@@ -98,6 +99,7 @@ public final class GroupLog implements TenantCatalogs {
                 leaseStamper,
                 new LogPeers(context, this::handleRequest),
                 this::fetchDemands);
+        this.priorityRenewals = new PriorityRenewals(context);
         this.uploadMonitor = new OwnerUploadMonitor(context, leaders.uploadProbes);
         var _ = context.termination.thenRun(
                 () -> followersByStream.values().forEach(follower -> follower.connection.failCalls()));
@@ -164,14 +166,18 @@ public final class GroupLog implements TenantCatalogs {
     public CompletableFuture<CommitOutcome> commitRecord(
             int streamIndex, CommitRequest request, CommitSender.RetryCheck retryCheck) {
         CatalogReplica catalog = getFollower(streamIndex).catalog;
-        return new CommitSender(
+        LeaderConnection connection = getFollower(streamIndex).connection;
+        CompletableFuture<LogResponse> response = new CommitSender(
                         context,
-                        getFollower(streamIndex).connection,
+                        connection,
                         LogRequest.newBuilder().setCommit(request).build(),
                         retryCheck,
                         () -> catalog.confirmRepeat(request))
-                .sendRequest()
-                .exceptionallyCompose(error -> catalog.updateAfterRefusal(request, error))
+                .sendRequest();
+        if (request.getReadSet().getStatementId() != 0) {
+            response = response.whenComplete((_, error) -> priorityRenewals.handleResult(request, error, connection));
+        }
+        return response.exceptionallyCompose(error -> catalog.updateAfterRefusal(request, error))
                 .thenCompose(catalog::awaitVersion)
                 .thenApply(LogResponse::getOutcome);
     }

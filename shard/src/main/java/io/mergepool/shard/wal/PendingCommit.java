@@ -65,8 +65,6 @@ final class PendingCommit {
         }
     }
 
-    static final long NOT_QUEUED = Long.MAX_VALUE;
-
     final LogRequest request;
     final CommitRecord record;
     final RepeatCheck repeatCheck;
@@ -84,15 +82,15 @@ final class PendingCommit {
 
     /** The default instance for a blind write. */
     final ReadSet readSet;
-    /** Null for a blind write, and for a statement without rows, which conflicts with nothing. */
+    /** Null for a blind write in one record, and for a statement without rows, which conflicts with nothing. */
     final @Nullable StatementKeys statementKeys;
     /** The slots from the read set's position up to this one have no conflict. */
     long firstUncheckedSlot;
-    /** Whether another statement's priority prevented the last attempt to admit the record. */
+    /** Whether another request's priority or begin record prevented the last attempt to admit the record. */
     boolean isDelayedByStatement;
 
-    /** The record waits only for priorities with a lower order. {@link StatementPriorities} sets it. */
-    long queueOrder = NOT_QUEUED;
+    /** The record waits only for the priorities of earlier positions. Null until it has waited or met a conflict. */
+    QueuePositions.@Nullable Position position;
 
     /** Empty once one of them is signalled. {@link CommitRetries} sets it. */
     List<WaitCondition> waitConditions = List.of();
@@ -139,7 +137,11 @@ final class PendingCommit {
                 : OptionalLong.empty();
     }
 
-    /** Returns whether this is a statement or a partition drop that waits for a statement, which may take long. */
+    boolean isBeginRecord() {
+        return !batches.isEmpty() && batches.getFirst().rows.getBulk().hasBegin();
+    }
+
+    /** Returns whether this is a statement, bulk commit or partition drop that waits for another request, which may take long. */
     boolean isQueued() {
         return isDelayedByStatement
                 && (statementKeys != null || findPartitionDropTableId().isPresent());
@@ -181,10 +183,6 @@ final class PendingCommit {
                         .setSequence(batch.rows.getSnapshotSequence())
                         .setHasAllKeys(readSet.getBlindWriteRule() == ReadSet.BlindWriteRule.SKIP_READ_KEYS)
                         .build());
-    }
-
-    boolean hasShard(ShardId id) {
-        return batches.stream().anyMatch(batch -> batch.shardId.equals(id));
     }
 
     /** Lists the shards with credit too, because an owner judges all of its part of the record as one write. */

@@ -36,10 +36,10 @@ final class StatementAdmission {
 
     final StatementPriorities priorities;
     final StatementReservations reservations;
+    final OpenBulkCommits bulkCommits;
 
     private final LeaderTerm term;
     private final SlotPipeline pipeline;
-    private final OpenBulkCommits bulkCommits;
     private final Calls calls;
     private final ConflictDetector conflicts;
     private final TombstoneHolds tombstoneHolds;
@@ -49,12 +49,10 @@ final class StatementAdmission {
             LeaderTerm term,
             Map<ShardId, StreamShard> shards,
             SlotPipeline pipeline,
-            OpenBulkCommits bulkCommits,
             CommitRetries retries,
             Calls calls) {
         this.term = term;
         this.pipeline = pipeline;
-        this.bulkCommits = bulkCommits;
         this.calls = calls;
         long conflictBytes = Math.clamp(
                 term.host.configuration.backlogBound().maxBytes() / 16, MIN_CONFLICT_BYTES, MAX_CONFLICT_BYTES);
@@ -62,24 +60,35 @@ final class StatementAdmission {
         this.chains = new RecordChains(retries::signalCondition);
         this.priorities = new StatementPriorities(term, conflictBytes);
         priorities.addChangeListener(retries::signalCondition);
+        this.bulkCommits = new OpenBulkCommits(term, shards, priorities, retries::signalCondition);
         this.reservations = new StatementReservations(term, priorities);
         this.tombstoneHolds = new TombstoneHolds(shards, pipeline, priorities, bulkCommits);
     }
 
-    /** Returns false if {@code commit} waits for another statement, or is refused. */
+    /** Returns true if {@code commit} only reports that a request goes on, and is not logged. */
+    boolean handleArrival(PendingCommit commit) {
+        if (commit.readSet.getRenewsPriority()) {
+            priorities.recordEvaluation(commit);
+            return true;
+        }
+        return bulkCommits.handleArrival(commit);
+    }
+
+    /** Returns false if {@code commit} waits for another request, or is refused. */
     boolean checkConflicts(PendingCommit commit) {
         StatementKeys keys = commit.statementKeys;
         if (commit.isWaitingForPriority()) {
             return false;
         }
+        Optional<WaitCondition> bulkDelay = keys != null && commit.isBeginRecord()
+                ? priorities.findDelayOfBeginRecord(commit, keys).or(() -> bulkCommits.findDelay(commit))
+                : Optional.empty();
         // A chain has the priority of its first record.
         Optional<WaitCondition> delay =
-                commit.readSet.getChainIndex() == 0 ? priorities.findDelay(commit) : Optional.empty();
-        // A transaction is not evaluated again, so after a conflict it has nothing to wait for.
-        commit.isDelayedByStatement =
-                delay.isPresent() && !(commit.readSet.getPriorityMillis() == 0 && hasConflict(commit));
+                bulkDelay.isEmpty() && commit.readSet.getChainIndex() == 0 ? priorities.findDelay(commit) : bulkDelay;
+        commit.isDelayedByStatement = delay.isPresent() && !hasFinalConflict(commit);
         if (commit.isDelayedByStatement) {
-            waitForPriority(commit, delay.orElseThrow());
+            waitForPriority(commit, delay.orElseThrow(), bulkDelay.isPresent());
             return false;
         }
         if (keys == null) {
@@ -89,31 +98,38 @@ final class StatementAdmission {
             calls.refuseCommit(commit, calls.createRepeatError("its snapshot is of a later term"));
             return false;
         }
-        if (hasConflict(commit)) {
+        if (delay.isPresent() || hasConflict(commit, keys)) {
             refuseConflict(commit, keys);
             return false;
         }
         return checkPredecessor(commit, keys);
     }
 
-    private boolean hasConflict(PendingCommit commit) {
+    private boolean hasConflict(PendingCommit commit, StatementKeys keys) {
+        return conflicts.hasConflict(commit, keys, pipeline.getOpenSlot(), tombstoneHolds.coversSnapshot(commit));
+    }
+
+    /** Returns whether no evaluation follows a refusal of {@code commit}, which then has nothing to wait for. */
+    private boolean hasFinalConflict(PendingCommit commit) {
         return commit.statementKeys != null
-                && conflicts.hasConflict(
-                        commit, commit.statementKeys, pipeline.getOpenSlot(), tombstoneHolds.coversSnapshot(commit));
+                && commit.readSet.getEndsAtKeyConflict()
+                && (SafetyRule.ONLY_COMMON_KEY_ENDS_TRANSACTION.isEnforced()
+                        ? conflicts.hasKeyConflict(commit, commit.statementKeys)
+                        : hasConflict(commit, commit.statementKeys));
     }
 
     /** A record in a budget is returned, and its sender then waits in {@link StatementReservations}. */
-    private void waitForPriority(PendingCommit commit, WaitCondition change) {
+    private void waitForPriority(PendingCommit commit, WaitCondition change, boolean isWaitingForBulkCommit) {
         commit.blockedBatches.clear();
         if (commit.statementKeys != null) {
-            priorities.addPriority(commit, commit.statementKeys);
+            priorities.addPriority(commit, commit.statementKeys, isWaitingForBulkCommit);
         }
         if (commit.isQueued()
                 && term.memory.records.isInBudget(commit.result)
                 && SafetyRule.QUEUED_STATEMENT_HOLDS_NO_BUDGET.isEnforced()) {
             priorities.extendPriority(
                     commit.record.getTenantName(), commit.readSet.getStatementId(), commit.request.getRecordBytes());
-            calls.refuseCommit(commit, calls.createRepeatError("a conflicting statement is still running"));
+            calls.refuseCommit(commit, calls.createRepeatError("a conflicting request is still running"));
         } else {
             calls.tryWait(commit, List.of(change), false);
         }
@@ -143,7 +159,12 @@ final class StatementAdmission {
         term.host.metrics.mutationConflicts.increment();
         calls.stopWaiting(commit);
         bulkCommits.recordConflict(commit);
-        priorities.addPriority(commit, keys);
+        if (hasFinalConflict(commit)) {
+            priorities.removeRequest(commit);
+            refuseAfterCommit(commit, createConflictError(commit, ErrorReason.KEY_CONFLICT));
+            return;
+        }
+        priorities.addPriority(commit, keys, /* isWaitingForBulkCommit= */ false);
         priorities.delayBlindWrites(commit, calls.createDemandId());
         if (conflicts.hasTableChange(commit, keys)) {
             priorities.delayDrops(commit);
@@ -151,12 +172,14 @@ final class StatementAdmission {
         if (commit.readSet.getBlindWriteRule() == ReadSet.BlindWriteRule.SKIP_UPSERTED_KEYS) {
             tombstoneHolds.addHolds(commit);
         }
-        refuseAfterCommit(
-                commit,
-                new MergepoolException(
-                        ErrorCode.RETRY_LATER,
-                        ErrorReason.CONFLICT,
-                        "A concurrent write conflicts with the statement: position=" + commit.readSet.getPosition()));
+        refuseAfterCommit(commit, createConflictError(commit, ErrorReason.CONFLICT));
+    }
+
+    private static MergepoolException createConflictError(PendingCommit commit, ErrorReason reason) {
+        return new MergepoolException(
+                ErrorCode.RETRY_LATER,
+                reason,
+                "A concurrent write conflicts with the statement: position=" + commit.readSet.getPosition());
     }
 
     /** Like {@link #refuseConflict}, for a statement that needs a new plan. Returns false unless a partition drop has caused that. */
@@ -166,7 +189,8 @@ final class StatementAdmission {
             return false;
         }
         commit.keepsPriority = true;
-        priorities.addPriority(commit, keys);
+        bulkCommits.recordConflict(commit);
+        priorities.addPriority(commit, keys, /* isWaitingForBulkCommit= */ false);
         priorities.delayDrops(commit);
         refuseAfterCommit(commit, error);
         return true;
@@ -183,7 +207,7 @@ final class StatementAdmission {
     /** Call it when the open slot gets the rows of {@code commit}. */
     void recordCommit(PendingCommit commit) {
         conflicts.recordCommit(commit, pipeline.getOpenSlot());
-        priorities.removePriority(commit);
+        priorities.removeRequest(commit);
         chains.extendChain(commit.readSet);
     }
 

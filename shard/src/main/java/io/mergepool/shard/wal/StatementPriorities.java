@@ -5,6 +5,8 @@ import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.SenderLease;
 import io.mergepool.protocol.TableWrite;
 import io.mergepool.shard.bulk.BulkCommit;
+import io.mergepool.shard.wal.QueuePositions.Position;
+import io.mergepool.shard.wal.QueuePositions.RequestKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,12 +21,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The queue of the statements that have met a conflict. A record waits for the earlier ones that it would conflict with, so the first
- * one's next evaluation succeeds. It only prevents starvation: no result depends on it. Leader loop only.
+ * The one queue of statements, transactions and bulk commits. A request that has waited or met a conflict has a {@link Position}, and
+ * for a limited time a priority, which states what its next record needs. A record waits only for the priorities of earlier positions,
+ * so no waits form a cycle, and the first request succeeds. It only prevents starvation: no result depends on it. Leader loop only.
  */
 final class StatementPriorities {
-    private record StatementId(String tenantName, long statementId) {}
-
     /** What the next evaluation of a statement may access. */
     private record Prediction(List<TableKeys> reads, List<TableKeys> writes) {
         static Prediction selectKeys(StatementKeys keys) {
@@ -59,23 +60,35 @@ final class StatementPriorities {
     }
 
     private static final class Priority {
-        final StatementId id;
+        final RequestKey id;
+        final Position position;
         final long order;
         final long demandId;
         final long durationNanos;
         final SenderLease senderLease;
         final Prediction keys;
         final long sizeBytes;
+        /** False for blind rows, and while the request waits for another bulk commit, which may wait for the pool. */
+        final boolean delaysStatements;
+
+        final boolean delaysBeginRecords;
         long expiryNanos;
+        /** The time up to which the sender may renew the priority. */
+        long evaluationEndNanos;
+
         boolean isExpirySuspended;
         /** Blind writes that arrived earlier do not wait, so that none waits for one statement after another. */
         OptionalLong firstDelayedDemandId = OptionalLong.empty();
         /** Only a logged drop causes this, so a drop waits for no statement that has begun after the previous drop. */
         boolean delaysDrops;
 
-        Priority(PendingCommit commit, Prediction keys) {
-            this.id = getStatementId(commit);
-            this.order = commit.queueOrder;
+        Priority(PendingCommit commit, Position position, Prediction keys, boolean delaysStatements) {
+            this.id = position.key;
+            this.position = position;
+            this.order = position.order;
+            this.delaysStatements = delaysStatements;
+            this.delaysBeginRecords = OpenBulkCommits.findStep(commit).isPresent()
+                    && SafetyRule.BEGIN_RECORD_WAITS_FOR_EARLIER_REQUESTS.isEnforced();
             this.demandId = commit.demandId;
             this.durationNanos = TimeUnit.MILLISECONDS.toNanos(commit.readSet.getPriorityMillis());
             this.senderLease = commit.request.getSenderLease();
@@ -89,19 +102,26 @@ final class StatementPriorities {
 
     private static final Duration MAX_QUEUED_DURATION = Duration.ofSeconds(1);
 
+    /** A longer priority ends this long after its sender's last renewal. */
+    static final Duration SENDER_TIMEOUT = Duration.ofSeconds(4);
+
+    /** Twice the time within which the pool gives a tenant its share. */
+    private static final Duration MAX_PRIORITY_WITHOUT_PROGRESS = Duration.ofMinutes(1);
+
     private final LeaderTerm term;
     private final long maxBytes;
     private final List<Consumer<WaitCondition>> changeListeners = new ArrayList<>();
-    private final Map<StatementId, Priority> prioritiesById = new LinkedHashMap<>();
+    private final QueuePositions positions = new QueuePositions();
+    private final Map<RequestKey, Priority> prioritiesById = new LinkedHashMap<>();
     private final KeyQueues<Priority> readers = new KeyQueues<>();
     private final KeyQueues<Priority> writers = new KeyQueues<>();
+    private final KeyQueues<Priority> bulkWriters = new KeyQueues<>();
     /** Ordered by {@link Priority#firstDelayedDemandId}. */
     private final KeyQueues<Priority> blindWriteDelays = new KeyQueues<>();
 
     private final KeyQueues<Priority> dropDelays = new KeyQueues<>();
     private final Map<String, Long> bytesByTenant = new HashMap<>();
     private long sizeBytes;
-    private long lastOrder;
 
     StatementPriorities(LeaderTerm term, long maxBytes) {
         this.term = term;
@@ -117,8 +137,8 @@ final class StatementPriorities {
         changeListeners.forEach(listener -> listener.accept(change));
     }
 
-    private static StatementId getStatementId(PendingCommit commit) {
-        return new StatementId(commit.record.getTenantName(), commit.readSet.getStatementId());
+    private static RequestKey getRequestKey(PendingCommit commit) {
+        return new RequestKey(commit.record.getTenantName(), commit.readSet.getStatementId());
     }
 
     /**
@@ -135,18 +155,37 @@ final class StatementPriorities {
                         entry.getValue().order, keys == null && !commit.batches.isEmpty()));
     }
 
-    /** Like {@link #findDelay(PendingCommit)}, for the next evaluation of a statement. Returns nothing unless that has a priority. */
+    /** Like {@link #findDelay(PendingCommit)}, for the earlier requests that need a begin record in a table of {@code commit}. */
+    Optional<WaitCondition> findDelayOfBeginRecord(PendingCommit commit, StatementKeys keys) {
+        return createCondition(findLastEntry(bulkWriters, Prediction.selectKeys(keys).writes, getOrder(commit)));
+    }
+
+    /**
+     * Like {@link #findDelay(PendingCommit)}, for the next record of a request. Returns nothing unless that has a priority over
+     * statements. It is never a wait for a begin record, because the next record may be the one that commits it.
+     */
     Optional<WaitCondition> findDelay(String tenantName, long statementId) {
         return findPriority(tenantName, statementId)
-                .map(priority -> findLastConflict(priority.keys, priority.order))
+                .filter(priority -> priority.delaysStatements)
+                .flatMap(priority -> createCondition(findLastConflict(priority.keys, priority.order)));
+    }
+
+    private static Optional<WaitCondition> createCondition(Map.@Nullable Entry<Long, Priority> delay) {
+        return Optional.ofNullable(delay)
                 .map(entry -> new WaitCondition.PriorityChange(entry.getKey(), /* isForBlindWrite= */ false));
     }
 
-    private Map.@Nullable Entry<Long, Priority> findLastConflict(Prediction keys, long endOrder) {
+    private static Map.@Nullable Entry<Long, Priority> findLastEntry(
+            KeyQueues<Priority> queues, List<TableKeys> tables, long endOrder) {
         Map.Entry<Long, Priority> last = null;
-        for (TableKeys read : keys.reads) {
-            last = writers.findLastEntry(read, endOrder, last);
+        for (TableKeys keys : tables) {
+            last = queues.findLastEntry(keys, endOrder, last);
         }
+        return last;
+    }
+
+    private Map.@Nullable Entry<Long, Priority> findLastConflict(Prediction keys, long endOrder) {
+        Map.Entry<Long, Priority> last = findLastEntry(writers, keys.reads, endOrder);
         for (TableKeys write : keys.writes) {
             last = writers.findLastEntry(write, endOrder, readers.findLastEntry(write, endOrder, last));
         }
@@ -154,12 +193,12 @@ final class StatementPriorities {
     }
 
     private Map.@Nullable Entry<Long, Priority> findDelayOfStatement(PendingCommit commit, StatementKeys keys) {
-        Map.Entry<Long, Priority> last = findLastConflict(Prediction.selectKeys(keys), getOrder(commit));
-        if (last != null) {
-            // A transaction gets no priority, but does not wait for later statements either.
-            assignOrder(commit);
+        Prediction sameKeys = Prediction.selectKeys(keys);
+        if (!commit.readSet.getIsBlind()) {
+            return findLastConflict(sameKeys, getOrder(commit));
         }
-        return last;
+        // Blind rows conflict with other writes only, and only from their commit record on.
+        return commit.isBeginRecord() ? null : findLastEntry(writers, sameKeys.writes, getOrder(commit));
     }
 
     private Map.@Nullable Entry<Long, Priority> findDelayOfBlindRecord(PendingCommit commit) {
@@ -177,32 +216,51 @@ final class StatementPriorities {
     }
 
     private long getOrder(PendingCommit commit) {
-        Priority priority = findPriority(commit);
-        return priority == null ? commit.queueOrder : priority.order;
+        Position position = findPosition(commit);
+        return position == null ? Long.MAX_VALUE : position.order;
     }
 
-    private void assignOrder(PendingCommit commit) {
-        long order = getOrder(commit);
-        commit.queueOrder = order == PendingCommit.NOT_QUEUED ? ++lastOrder : order;
+    private @Nullable Position findPosition(PendingCommit commit) {
+        Priority priority = findPriority(commit);
+        if (priority != null) {
+            return priority.position;
+        }
+        return commit.position == null ? positions.findPosition(getRequestKey(commit)) : commit.position;
+    }
+
+    /** Returns the position of the record's request, which is appended to the queue unless it has one. */
+    Position assignPosition(PendingCommit commit) {
+        Position position = findPosition(commit);
+        commit.position = position == null ? positions.createPosition(getRequestKey(commit)) : position;
+        return commit.position;
     }
 
     /**
-     * Appends the statement to the queue, or renews its priority with the same order. Does nothing if its tenant holds twice as much as
-     * is left of {@code maxBytes}.
+     * Gives the request a position, and adds or replaces its priority. It gets none if its tenant holds twice as much as is left of
+     * {@code maxBytes}.
      */
-    void addPriority(PendingCommit commit, StatementKeys keys) {
+    void addPriority(PendingCommit commit, StatementKeys keys, boolean isWaitingForBulkCommit) {
+        Position position = assignPosition(commit);
         Priority previous = findPriority(commit);
-        if (commit.readSet.getPriorityMillis() > 0 && (previous == null || previous.demandId != commit.demandId)) {
-            assignOrder(commit);
-            Priority priority = new Priority(commit, predictNextEvaluation(keys));
+        boolean delaysStatements = !commit.readSet.getIsBlind()
+                && !(isWaitingForBulkCommit && SafetyRule.WAIT_FOR_BULK_COMMIT_DELAYS_NO_STATEMENT.isEnforced());
+        if (commit.readSet.getPriorityMillis() > 0
+                && (previous == null
+                        || previous.demandId != commit.demandId
+                        || previous.delaysStatements != delaysStatements)) {
+            Priority priority = new Priority(commit, position, predictNextEvaluation(keys), delaysStatements);
             long addedBytes = priority.sizeBytes - (previous == null ? 0 : previous.sizeBytes);
             if (addedBytes > 0
                     && bytesByTenant.getOrDefault(priority.id.tenantName(), 0L)
                             > RecordBudget.SHARE_TO_FREE_RATIO * (maxBytes - sizeBytes - addedBytes)) {
+                if (!delaysStatements) {
+                    removePriority(commit);
+                }
                 return;
             }
             removePriority(commit);
             priority.expiryNanos = term.loop.getNanoTime();
+            priority.evaluationEndNanos = priority.expiryNanos;
             insertPriority(priority);
             if (previous != null && previous.delaysDrops) {
                 delayDrops(commit);
@@ -222,8 +280,13 @@ final class StatementPriorities {
 
     private void insertPriority(Priority priority) {
         prioritiesById.put(priority.id, priority);
-        readers.addEntry(priority.order, priority.keys.reads, priority);
-        writers.addEntry(priority.order, priority.keys.writes, priority);
+        if (priority.delaysStatements) {
+            readers.addEntry(priority.order, priority.keys.reads, priority);
+            writers.addEntry(priority.order, priority.keys.writes, priority);
+        }
+        if (priority.delaysBeginRecords) {
+            bulkWriters.addEntry(priority.order, priority.keys.writes, priority);
+        }
         addBytes(priority, priority.sizeBytes);
     }
 
@@ -259,16 +322,42 @@ final class StatementPriorities {
         Priority priority = findPriority(commit);
         if (priority != null) {
             priority.isExpirySuspended = false;
-            priority.expiryNanos = term.loop.getNanoTime() + priority.durationNanos;
+            priority.expiryNanos = term.loop.getNanoTime();
+            priority.evaluationEndNanos = priority.expiryNanos + priority.durationNanos;
+            recordEvaluation(commit);
         }
     }
 
-    /** Extends the priority, if any, of a statement whose begin record is logged. Blind writes no longer conflict with it. */
-    void recordBulkProgress(String tenantName, long statementId) {
-        findPriority(tenantName, statementId).ifPresent(priority -> {
+    /** Records that the sender of the statement of {@code commit} has not abandoned its evaluation. */
+    void recordEvaluation(PendingCommit commit) {
+        Priority priority = findPriority(commit);
+        if (priority != null) {
+            delayExpiry(
+                    priority,
+                    Math.min(
+                            priority.evaluationEndNanos - term.loop.getNanoTime(),
+                            SafetyRule.PRIORITY_OF_SILENT_SENDER_ENDS.isEnforced()
+                                    ? SENDER_TIMEOUT.toNanos()
+                                    : Long.MAX_VALUE));
+        }
+    }
+
+    /**
+     * Sets the expiry of the priority, if any, of a request whose begin record is logged. Blind writes no longer conflict with it. The
+     * priority outlasts a wait for the pool only if such a wait has already cost the request a conflict.
+     */
+    void recordBulkProgress(Position position) {
+        Priority priority = prioritiesById.get(position.key);
+        if (priority != null) {
             endBlindWriteDelay(priority);
-            priority.expiryNanos = term.loop.getNanoTime() + BulkCommit.PRIORITY_WITHOUT_PROGRESS.toNanos();
-        });
+            priority.expiryNanos = term.loop.getNanoTime()
+                    + Math.clamp(
+                            SafetyRule.BULK_PRIORITY_COVERS_EARLIER_STALL.isEnforced()
+                                    ? 2 * position.bulkStall.toNanos()
+                                    : 0,
+                            BulkCommit.PRIORITY_WITHOUT_PROGRESS.toNanos(),
+                            MAX_PRIORITY_WITHOUT_PROGRESS.toNanos());
+        }
     }
 
     /** Keeps the statement's priority for one request for {@code recordBytes} and their transfer, unless it delays blind writes. */
@@ -319,13 +408,31 @@ final class StatementPriorities {
     }
 
     private Optional<Priority> findPriority(String tenantName, long statementId) {
-        return Optional.ofNullable(prioritiesById.get(new StatementId(tenantName, statementId)));
+        return Optional.ofNullable(prioritiesById.get(new RequestKey(tenantName, statementId)));
     }
 
     private @Nullable Priority findPriority(PendingCommit commit) {
-        return prioritiesById.isEmpty() ? null : prioritiesById.get(getStatementId(commit));
+        return prioritiesById.isEmpty() ? null : prioritiesById.get(getRequestKey(commit));
     }
 
+    /** Call it when the record is logged or has a final conflict. One without rows ends only an attempt, which keeps the position. */
+    void removeRequest(PendingCommit commit) {
+        if (commit.statementKeys == null) {
+            removePriority(commit);
+        } else {
+            removeRequest(getRequestKey(commit));
+        }
+    }
+
+    void removeRequest(RequestKey key) {
+        Priority priority = prioritiesById.get(key);
+        if (priority != null) {
+            removePriority(priority);
+        }
+        positions.removePosition(key);
+    }
+
+    /** The request keeps its position for its next attempt. */
     void removePriority(PendingCommit commit) {
         Priority priority = findPriority(commit);
         if (priority != null) {
@@ -336,8 +443,14 @@ final class StatementPriorities {
     /** Blind writes are signalled first, so that the next statement's evaluation reads them. */
     private void removePriority(Priority priority) {
         prioritiesById.remove(priority.id);
-        readers.removeEntry(priority.order, priority.keys.reads);
-        writers.removeEntry(priority.order, priority.keys.writes);
+        positions.retainPosition(priority.position);
+        if (priority.delaysStatements) {
+            readers.removeEntry(priority.order, priority.keys.reads);
+            writers.removeEntry(priority.order, priority.keys.writes);
+        }
+        if (priority.delaysBeginRecords) {
+            bulkWriters.removeEntry(priority.order, priority.keys.writes);
+        }
         if (priority.delaysDrops) {
             dropDelays.removeEntry(priority.order, priority.keys.listUsedTables());
         }
@@ -356,6 +469,6 @@ final class StatementPriorities {
     }
 
     long getSizeBytes() {
-        return sizeBytes;
+        return sizeBytes + positions.getSizeBytes();
     }
 }

@@ -10,6 +10,9 @@ sealed interface WaitCondition {
     /** The priority with this order ends or is replaced. The blind writes and the other records that wait for it have one each. */
     record PriorityChange(long order, boolean isForBlindWrite) implements WaitCondition {}
 
+    /** The begin record in this slot is committed or aborted, or can no longer be committed. */
+    record BeginEnd(long slot) implements WaitCondition {}
+
     /** The record before {@code chainIndex} is logged. */
     record ChainProgress(long chainId, int chainIndex) implements WaitCondition {}
 

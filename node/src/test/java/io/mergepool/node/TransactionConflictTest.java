@@ -1,0 +1,178 @@
+package io.mergepool.node;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.mergepool.client.MergepoolClient;
+import io.mergepool.testsupport.SlowTest;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.sql.Statement;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A transaction fails only for a common key, or if its statements would now read other rows. */
+@Timeout(120)
+@SlowTest
+final class TransactionConflictTest {
+    /** The square of this exceeds the number of rows whose key hashes a record has. */
+    private static final int NUMBER_COUNT = 730;
+
+    private TestGroup group;
+    private MergepoolClient client;
+    private Connection connection;
+
+    @BeforeEach
+    void startGroup(@TempDir Path directory) throws Exception {
+        group = new TestGroup(directory);
+        StorageNode node = group.startNode("a");
+        String token = group.createTenant("shop");
+        client = group.connect(node, token);
+        client.execute("CREATE TABLE items (id BIGINT PRIMARY KEY, day BIGINT, amount BIGINT) WITH (shard_count = 2)");
+        client.execute("INSERT INTO items VALUES (1, 1, 10), (2, 1, 20), (3, 2, 30)");
+        connection = DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:%d/mergepool".formatted(node.getPostgresPort()), "any", token);
+        connection.setAutoCommit(false);
+    }
+
+    @AfterEach
+    void stopGroup() throws Exception {
+        connection.close();
+        group.close();
+    }
+
+    private void executeInTransaction(String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+
+    private void assertSerializationFailure() {
+        assertThat(catchThrowableOfType(SQLException.class, connection::commit).getSQLState())
+                .isEqualTo("40001");
+    }
+
+    private List<Object> readAmounts() {
+        return client.queryRows("SELECT amount FROM items WHERE id < 10 ORDER BY id").stream()
+                .map(List::getFirst)
+                .toList();
+    }
+
+    @Test
+    void commitsBesideStatementThatChangesNoneOfItsInputs() throws SQLException {
+        client.execute("CREATE TABLE runs (id BIGINT PRIMARY KEY, started TIMESTAMP, total BIGINT)");
+        try (PreparedStatement update =
+                connection.prepareStatement("UPDATE items SET amount = amount + ? WHERE day = 1")) {
+            update.setLong(1, 1);
+            update.execute();
+        }
+        executeInTransaction("INSERT INTO runs SELECT 1, now(), count(*) FROM runs");
+        client.execute("UPDATE items SET amount = 31 WHERE id = 3");
+
+        connection.commit();
+
+        assertThat(readAmounts()).containsExactly(11L, 21L, 31L);
+        assertThat(client.queryRows("SELECT id, total FROM runs")).containsExactly(List.of(1L, 0L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE items SET day = 1 WHERE id = 3",
+                "UPDATE items SET amount = amount WHERE id = 1",
+                "INSERT INTO items VALUES (1, 1, 10)"
+            })
+    void failsAfterChangeOfItsInputsOrKeys(String concurrentSql) throws SQLException {
+        executeInTransaction("UPDATE items SET amount = amount + 1 WHERE day = 1");
+        client.execute(concurrentSql);
+
+        assertSerializationFailure();
+
+        assertThat(readAmounts()).containsExactly(10L, 20L, 30L);
+    }
+
+    @Test
+    void failsIfStatementWithoutRowsWouldNowChangeOne() throws SQLException {
+        executeInTransaction("DELETE FROM items WHERE day = 3");
+        executeInTransaction("INSERT INTO items VALUES (4, 3, 40)");
+        client.execute("UPDATE items SET day = 3 WHERE id = 3");
+
+        assertSerializationFailure();
+    }
+
+    @Test
+    void repeatsNoStatementThatWasRolledBack() throws SQLException {
+        client.execute("CREATE TABLE totals (id BIGINT PRIMARY KEY, total BIGINT)");
+        executeInTransaction("INSERT INTO totals SELECT 1, sum(amount) FROM items WHERE day = 1");
+        Savepoint savepoint = connection.setSavepoint();
+        executeInTransaction("INSERT INTO totals SELECT 2, sum(amount) FROM items");
+        connection.rollback(savepoint);
+        client.execute("UPDATE items SET amount = 31 WHERE id = 3");
+
+        connection.commit();
+
+        assertThat(client.queryRows("SELECT * FROM totals")).containsExactly(List.of(1L, 30L));
+    }
+
+    private void insertRowsWithoutKeyHashes() throws SQLException {
+        client.execute("CREATE TABLE numbers (number BIGINT PRIMARY KEY) WITH (shard_count = 1)");
+        client.execute(IntStream.range(0, NUMBER_COUNT)
+                .mapToObj("(%d)"::formatted)
+                .collect(joining(", ", "INSERT INTO numbers VALUES ", "")));
+        executeInTransaction("UPDATE items SET amount = amount + 1 WHERE id = 1");
+        executeInTransaction("INSERT INTO items SELECT 10 + %d * a.number + b.number, 5, 0 FROM numbers a, numbers b"
+                .formatted(NUMBER_COUNT));
+    }
+
+    @Test
+    void commitsRowsWithoutKeyHashesBesideFeedOfOtherKeys() throws Exception {
+        insertRowsWithoutKeyHashes();
+        executeInTransaction("INSERT INTO numbers VALUES (-1)");
+        AtomicBoolean isStopping = new AtomicBoolean();
+        Runnable write = () -> client.execute("INSERT INTO items VALUES (3, 2, 31)");
+        write.run();
+        CompletableFuture<Void> feed = CompletableFuture.runAsync(
+                () -> {
+                    while (!isStopping.get()) {
+                        write.run();
+                    }
+                },
+                Thread::startVirtualThread);
+
+        try {
+            connection.commit();
+        } finally {
+            isStopping.set(true);
+        }
+
+        feed.get();
+        assertThat(readAmounts()).containsExactly(11L, 20L, 31L);
+        assertThat(client.queryRows("SELECT count(*) FROM items WHERE day = 5"))
+                .containsExactly(List.of((long) NUMBER_COUNT * NUMBER_COUNT));
+        assertThat(client.queryRows("SELECT min(number) FROM numbers")).containsExactly(List.of(-1L));
+    }
+
+    @Test
+    void failsWithoutKeyHashesAfterFeedHasChangedItsInput() throws SQLException {
+        insertRowsWithoutKeyHashes();
+        client.execute("INSERT INTO items VALUES (1, 1, 100)");
+
+        assertSerializationFailure();
+
+        assertThat(readAmounts()).containsExactly(100L, 20L, 30L);
+    }
+}
