@@ -13,5 +13,6 @@ needs that log fails with an error that names the lease.
 
 **Unreadable and missing leases.** If the store answers every read with an error, a HEAD supplies the ETag, and the lease counts as damaged. An unchanged ETag proves
 the absence of renewals whatever the cause of the errors. A lease that has disappeared since an earlier read counts as damaged too. Its holder used to stay a member forever.
+With flipped bits on a single blob server's disk, the first version delayed the start by 83 s: `ObjectDamaged` counted as throttling, which excuses a lease's silence for a minute.
 
 **Tests.** `DamagedLeaseTest.startsWithoutAnOperator` and `LeaseTest.takesDamagedLeaseOnlyAfterLongestTimeout`; `DamagedShardTest.startsAndTakesOverBesideUnreadableLease` and `takesOverFromNodeWhoseLeaseDisappears`.

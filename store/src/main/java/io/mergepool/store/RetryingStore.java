@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -155,39 +156,50 @@ public final class RetryingStore implements AutoCloseable {
     /** Like {@link #getWithFallback(String, Function)}, for an object of {@code expectedBytes}. */
     public CompletableFuture<Optional<StoredObject>> getWithFallback(
             String key, long expectedBytes, Function<ObjectAttributes, Optional<byte[]>> fallback) {
+        return readWithFallback(key, expectedBytes, (attributes, _) -> fallback.apply(attributes));
+    }
+
+    /** @param fallback also gets the error of the last attempt */
+    private CompletableFuture<Optional<StoredObject>> readWithFallback(
+            String key, long expectedBytes, BiFunction<ObjectAttributes, Throwable, Optional<byte[]>> fallback) {
         AtomicInteger failureCount = new AtomicInteger();
         return retries.<Optional<StoredObject>>createRequest(isPending -> readObject(key, expectedBytes, isPending)
                         .exceptionallyCompose(error -> failureCount.incrementAndGet() < FAILURES_BEFORE_FALLBACK
                                 ? CompletableFuture.failedFuture(error)
-                                : applyFallback(key, fallback, error)))
+                                : applyFallback(key, attributes -> fallback.apply(attributes, error), error)))
                 .setHedging(readHedging, expectedBytes)
                 .sendRequest();
     }
 
     /**
      * Like {@link #get(String)}, but ends once the store has failed to return the body for 5 s, although it returns the metadata. The
-     * result then {@link #isUnreadable}, and fails any checksum.
+     * result then {@link #isUnreadable}, and fails any checksum. If the store proves that it has lost the body, that is empty instead.
      */
     public CompletableFuture<Optional<StoredObject>> getUnlessUnreadable(String key) {
-        return getUnlessUnreadable(key, _ -> Optional.empty());
+        return readUnlessUnreadable(
+                key,
+                (_, error) -> Optional.of(new byte[0])
+                        .filter(_ -> StoreHealth.isObjectDamaged(GrpcErrors.toMergepoolException(error))));
     }
 
-    /** Like {@link #getUnlessUnreadable(String)}, with the {@code fallback} of {@link #getWithFallback}. */
+    /** Like {@link #getUnlessUnreadable(String)}, but only the {@code fallback} of {@link #getWithFallback} replaces a lost body. */
     public CompletableFuture<Optional<StoredObject>> getUnlessUnreadable(
             String key, Function<ObjectAttributes, Optional<byte[]>> fallback) {
+        return readUnlessUnreadable(key, (attributes, _) -> fallback.apply(attributes));
+    }
+
+    private CompletableFuture<Optional<StoredObject>> readUnlessUnreadable(
+            String key, BiFunction<ObjectAttributes, Throwable, Optional<byte[]>> fallback) {
         long startNanos = loop.getNanoTime();
         AtomicInteger metadataReadCount = new AtomicInteger();
-        return getWithFallback(
+        // An outage may end between one failed GET and its HEAD.
+        BooleanSupplier isUnreadable = () -> metadataReadCount.incrementAndGet() >= FAILURES_BEFORE_FALLBACK
+                && loop.getNanoTime() - startNanos >= UNREADABLE_OBJECT_TIMEOUT.toNanos();
+        return readWithFallback(
                 key,
-                attributes -> fallback.apply(attributes).or(() -> {
-                    long nowNanos = loop.getNanoTime();
-                    // An outage may end between one failed GET and its HEAD.
-                    if (metadataReadCount.incrementAndGet() < FAILURES_BEFORE_FALLBACK
-                            || nowNanos - startNanos < UNREADABLE_OBJECT_TIMEOUT.toNanos()) {
-                        return Optional.empty();
-                    }
-                    return Optional.of(UNREADABLE_BODY);
-                }));
+                0,
+                (attributes, error) -> fallback.apply(attributes, error)
+                        .or(() -> Optional.of(UNREADABLE_BODY).filter(_ -> isUnreadable.getAsBoolean())));
     }
 
     public static boolean isUnreadable(StoredObject object) {

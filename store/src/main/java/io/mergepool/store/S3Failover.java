@@ -87,7 +87,9 @@ final class S3Failover {
         boolean isThrottled = error instanceof S3Exception response
                 && (response.isThrottlingException()
                         || getErrorCode(response).equals("KMS.ThrottlingException")
-                        || (response.statusCode() == SERVICE_UNAVAILABLE && endpoints.getEndpointCount() == 1));
+                        || (response.statusCode() == SERVICE_UNAVAILABLE
+                                && endpoints.getEndpointCount() == 1
+                                && !getErrorCode(response).equals(StoreHealth.DAMAGED_OBJECT_ERROR_CODE)));
         return new MergepoolException(
                 isThrottled ? ErrorCode.UNAVAILABLE : classifyError(error),
                 "Object store request failed: operation=%s, key=%s, endpoint=%s: %s%s"

@@ -11,6 +11,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.Secrets;
+import io.mergepool.common.ThreadEventLoop;
 import io.mergepool.common.TlsSettings;
 import io.mergepool.protocol.StoreLocation;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -156,6 +158,31 @@ final class S3ObjectStoreTest {
             assertThat(request.headers().getFirst("x-amz-content-sha256")).isEqualTo("UNSIGNED-PAYLOAD");
             assertThat(request.headers().getFirst("Authorization")).contains("x-amz-checksum-crc32c");
         });
+    }
+
+    @Test
+    void takesLostBodyForDamageAndNotForThrottling() throws IOException {
+        String endpoint = startServer(exchange -> {
+            if (exchange.getRequestMethod().equals("HEAD")) {
+                exchange.getResponseHeaders().set("Content-Length", "4");
+                exchange.getResponseHeaders().set("x-amz-checksum-crc32c", "AAAAAA==");
+                sendResponse(exchange, 200, "");
+            } else {
+                sendResponse(exchange, 503, "<Error><Code>ObjectDamaged</Code></Error>");
+            }
+        });
+        try (ThreadEventLoop loop = new ThreadEventLoop("store", Throwable::printStackTrace);
+                S3ObjectStore damagedStore = createStore(List.of(endpoint));
+                RetryingStore retryingStore = new RetryingStore(damagedStore, loop, new SplittableRandom(1))) {
+            ObjectStore.StoredObject object = CompletableFuture.completedFuture("key")
+                    .thenComposeAsync(retryingStore::getUnlessUnreadable, loop)
+                    .join()
+                    .orElseThrow();
+
+            assertThat(object.body()).isEmpty();
+            assertThat(RetryingStore.isUnreadable(object)).isFalse();
+            assertThat(retryingStore.isThrottled()).isFalse();
+        }
     }
 
     @Test
