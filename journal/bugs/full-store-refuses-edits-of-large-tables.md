@@ -10,6 +10,6 @@
 
 **Rejected:** Spreading the sections over several slots, because the edit would no longer be atomic. Compressing the slot, because its size would still grow with the shard count.
 
-**Open:** A partition drop reaches a shard's manifest with its next flush, which a full store refuses if the shard has unflushed rows. The rows are then gone for queries, but their files stay.
+The files of a dropped partition then [still stayed](partition-drop-frees-no-space.md).
 
 **Test:** `FullStoreTest.dropsPartitionsOfTableWithManyShardsAndColumns`, with 4,096 shards.

@@ -2,8 +2,6 @@ package io.mergepool.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import io.mergepool.executor.JobOwner;
 import io.mergepool.protocol.AttemptGrant;
@@ -39,7 +37,6 @@ final class AttemptChecker {
 
     private final Map<AttemptToken, Boolean> answersByToken = new HashMap<>();
     private final Set<String> completedJobIds = new HashSet<>();
-    private final Multiset<String> acceptedOutputNames = HashMultiset.create();
     private final List<AcceptedResult> uninstalledResults = new ArrayList<>();
     /** The files that partition drops have removed, which may be inputs of a job that is installed later. */
     private final Set<String> droppedNames = new HashSet<>();
@@ -131,18 +128,12 @@ final class AttemptChecker {
                 isCurrent || !response.getIsAccepted(), Invariant.NO_FENCED_RESULT, () -> "accepted " + token);
         if (response.getIsAccepted() && request.getOutcome() == ReportAttemptRequest.Outcome.COMPLETED) {
             completedJobIds.add(token.getJobId());
-            acceptedOutputNames.addAll(getNames(request.getCheckpoint().getOutputsList()));
             uninstalledResults.add(new AcceptedResult(
                     getNames(requireNonNull(latestGrantsByJobId.get(token.getJobId()))
                             .getSpecification()
                             .getInputsList()),
                     request.getCheckpoint().getOutputsList()));
         }
-    }
-
-    /** Returns whether a later epoch has resumed the job of the output {@code name}, whose first install was then abandoned. */
-    boolean isOutputOfAbandonedInstall(String name) {
-        return acceptedOutputNames.count(name) > 1;
     }
 
     /**

@@ -2,6 +2,7 @@ package io.mergepool.simulation;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.mergepool.format.TableSchema;
@@ -29,7 +30,6 @@ import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.ShardHostConfiguration;
 import io.mergepool.shard.compaction.KeyRanges;
 import io.mergepool.shard.ledger.LedgerStates;
-import io.mergepool.shard.wal.ShardLog;
 import io.mergepool.shard.wal.SlotCodec;
 import io.mergepool.simulation.InvariantViolation.Invariant;
 import io.mergepool.storage.ShardTable;
@@ -77,7 +77,6 @@ final class BucketChecker implements SimulatedBucket.Listener {
     private final Map<String, ShardHistory> historiesByKey = new TreeMap<>();
     private final Set<String> liveNames = new HashSet<>();
     private final Set<String> retiredNames = new HashSet<>();
-    private final Set<ShardId> editedShards = new HashSet<>();
     private final Set<String> revokedNodeIds = new HashSet<>();
     /** The earliest simulated time at which an observer may consider each stored lease expired. */
     private final Map<String, Long> expiryNanosByNodeId = new TreeMap<>();
@@ -86,6 +85,7 @@ final class BucketChecker implements SimulatedBucket.Listener {
     private final Map<Integer, NavigableMap<Long, SlotDrops>> dropsByStream = new TreeMap<>();
 
     private int installCount;
+    private boolean allowsEarlyDrops;
     private @Nullable BiConsumer<Manifest, Map<Long, TestTable.Row>> bulkCommitChecker;
 
     BucketChecker(SimulatedCluster cluster) {
@@ -104,11 +104,11 @@ final class BucketChecker implements SimulatedBucket.Listener {
         return historiesByKey.getOrDefault(BucketLayout.getManifestKey(shard), new ShardHistory()).tenantName;
     }
 
-    boolean hasBeenLive(String name) {
+    private boolean hasBeenLive(String name) {
         return liveNames.contains(name) || retiredNames.contains(name);
     }
 
-    /** Neither a release nor a table edit waits for an install that is being prepared. That may then fail to read its outputs, and is ignored. */
+    /** A release does not wait for an install that is being prepared. That may then fail to read its outputs, and is ignored. */
     boolean isAbandonedOutput(String name, List<JobStatus> readerJobs) {
         return name.endsWith(".parquet")
                 && readerJobs.stream()
@@ -119,8 +119,7 @@ final class BucketChecker implements SimulatedBucket.Listener {
                         .anyMatch(manifest -> {
                             String prefix = BucketLayout.getFilePrefix(manifest.getShard());
                             return name.startsWith(prefix)
-                                    && (BucketLayout.parseEpoch(prefix, name) < manifest.getEpoch()
-                                            || editedShards.contains(manifest.getShard()));
+                                    && BucketLayout.parseEpoch(prefix, name) < manifest.getEpoch();
                         });
     }
 
@@ -134,6 +133,11 @@ final class BucketChecker implements SimulatedBucket.Listener {
     /** Leaves the check of the manifest and its rows after each bulk commit to {@code checker}. */
     void setBulkCommitChecker(BiConsumer<Manifest, Map<Long, TestTable.Row>> checker) {
         bulkCommitChecker = checker;
+    }
+
+    /** Call it before the store refuses a flush. A manifest may then lack the rows of the drops that are logged after its position. */
+    void allowEarlyDrops() {
+        allowsEarlyDrops = true;
     }
 
     boolean isRevoked(String nodeId) {
@@ -191,9 +195,6 @@ final class BucketChecker implements SimulatedBucket.Listener {
         }
         SlotDrops drops = new SlotDrops(matcher.group(2), ArrayListMultimap.create());
         for (LogSection section : SlotCodec.decodeSlot(key, body).getSectionsList()) {
-            if (section.getEntriesList().stream().anyMatch(ShardLog::isTableEdit)) {
-                editedShards.add(section.getShard());
-            }
             section.getEntriesList().stream()
                     .filter(entry -> entry.getKind() == LogEntry.Kind.DROP_PARTITIONS)
                     .forEach(entry -> drops.ranges().put(section.getShard(), entry.getPartitions()));
@@ -210,17 +211,27 @@ final class BucketChecker implements SimulatedBucket.Listener {
                         == PartitionRanges.Overlap.ALL;
     }
 
+    private List<PartitionRange> listLoggedDrops(ShardId shard, int streamIndex, long startSlot, long endSlot) {
+        return dropsByStream.getOrDefault(streamIndex, new TreeMap<>()).subMap(startSlot, endSlot).values().stream()
+                .flatMap(drops -> drops.ranges().get(shard).stream())
+                .toList();
+    }
+
+    private List<PartitionRange> listEarlyDrops(Manifest manifest) {
+        ShardLogState log = manifest.getLog();
+        return allowsEarlyDrops
+                ? listLoggedDrops(manifest.getShard(), log.getStreamIndex(), log.getNextSlot(), Long.MAX_VALUE).stream()
+                        .filter(range -> !range.equals(PartitionRange.getDefaultInstance()))
+                        .toList()
+                : List.of();
+    }
+
     /** Applies the drops in the slots that {@code manifest} covers first to the earlier flushes' rows. Returns their ranges. */
     private List<PartitionRange> applyFlushedDrops(ShardHistory history, Manifest manifest) {
         ShardLogState previous = history.manifest.getLog();
         long endSlot = manifest.getLog().getNextSlot();
-        List<PartitionRange> ranges = dropsByStream
-                .getOrDefault(previous.getStreamIndex(), new TreeMap<>())
-                .subMap(Math.min(previous.getNextSlot(), endSlot), endSlot)
-                .values()
-                .stream()
-                .flatMap(drops -> drops.ranges().get(manifest.getShard()).stream())
-                .toList();
+        List<PartitionRange> ranges = listLoggedDrops(
+                manifest.getShard(), previous.getStreamIndex(), Math.min(previous.getNextSlot(), endSlot), endSlot);
         ranges.forEach(range -> history.rows.keySet().removeIf(id -> containsId(range, id)));
         return ranges;
     }
@@ -275,7 +286,8 @@ final class BucketChecker implements SimulatedBucket.Listener {
         if (history.tenantName.isEmpty()) {
             history.tenantName = manifest.getTenantName();
         }
-        List<PartitionRange> droppedRanges = applyFlushedDrops(history, manifest);
+        List<PartitionRange> droppedRanges = new ArrayList<>(applyFlushedDrops(history, manifest));
+        droppedRanges.addAll(listEarlyDrops(manifest));
         boolean hasDrop = !droppedRanges.isEmpty();
         List<FileMetadata> removed = new ArrayList<>(history.manifest.getFilesList());
         removed.removeAll(manifest.getFilesList());
@@ -363,11 +375,18 @@ final class BucketChecker implements SimulatedBucket.Listener {
     /** Bitmaps can hide a wrongly dropped tombstone until the next restart, so this restarts after every swap. */
     private void checkFiles(ShardHistory history, FileMetadata visibility) {
         Map<Long, TestTable.Row> rows = readFiles(history.manifest, visibility);
+        List<PartitionRange> earlyDrops = listEarlyDrops(history.manifest);
+        MapDifference<Long, TestTable.Row> difference = Maps.difference(history.rows, rows);
+        if (!difference.entriesOnlyOnLeft().isEmpty()) {
+            simulator.recordEvent("partition dropped before its flush", "");
+        }
         simulator.checkInvariant(
-                rows.equals(history.rows),
+                difference.entriesOnlyOnRight().isEmpty()
+                        && difference.entriesDiffering().isEmpty()
+                        && difference.entriesOnlyOnLeft().keySet().stream()
+                                .allMatch(id -> earlyDrops.stream().anyMatch(range -> containsId(range, id))),
                 Invariant.FILES_EQUAL_REFERENCE,
-                () -> "manifest version %d: %s"
-                        .formatted(history.manifest.getVersion(), Maps.difference(history.rows, rows)));
+                () -> "manifest version %d: %s".formatted(history.manifest.getVersion(), difference));
     }
 
     private Map<Long, TestTable.Row> readFiles(Manifest manifest, FileMetadata visibility) {

@@ -50,7 +50,8 @@ final class FaultInjector {
         ISOLATE_SLOW_LEADER,
         SUSPEND_LEADER,
         COPY_BUCKET,
-        SUSPECT_NODES
+        SUSPECT_NODES,
+        REFUSE_FLUSHES
     }
 
     private static final long MAX_FAULT_MILLIS = 20_000;
@@ -73,17 +74,25 @@ final class FaultInjector {
     /** Run soon after the next deletion of log objects. */
     private final List<Runnable> sweepHandlers = new ArrayList<>();
 
+    private long refusalEndNanos = Long.MIN_VALUE;
     private boolean isStopped;
 
     /**
      * @param changesStreams whether a tenant may have shards in several streams, where it has no commit position
+     * @param refusesFlushes whether the store may refuse the delta files of shards, as a full one does
      * @param kindProbability with which each kind of fault is enabled
      */
-    FaultInjector(SimulatedCluster cluster, Placement placement, boolean changesStreams, double kindProbability) {
+    FaultInjector(
+            SimulatedCluster cluster,
+            Placement placement,
+            boolean changesStreams,
+            boolean refusesFlushes,
+            double kindProbability) {
         this.cluster = cluster;
         this.simulator = cluster.simulator;
         this.placement = placement;
         this.enabledKinds = Stream.of(Kind.values())
+                .filter(kind -> kind != Kind.REFUSE_FLUSHES || refusesFlushes)
                 .filter(kind ->
                         kind == Kind.MOVE_SHARD || kind == Kind.CHANGE_STREAM || simulator.drawBoolean(kindProbability))
                 .filter(kind -> kind != Kind.CHANGE_STREAM || changesStreams)
@@ -214,6 +223,11 @@ final class FaultInjector {
                             .forEach(other -> blockLink(name, other, duration));
                 });
             case SUSPEND_LEADER -> cluster.logDamage.findLeaderName().ifPresent(this::suspendLeader);
+            case REFUSE_FLUSHES -> {
+                cluster.bucketChecker.allowEarlyDrops();
+                refusalEndNanos = simulator.loop.getNanoTime()
+                        + simulator.drawMillis(0, MAX_FAULT_MILLIS).toNanos();
+            }
             case COPY_BUCKET -> cluster.startBucketCopy(shard);
             case CANCEL_JOB ->
                 node.getStatus().getJobsList().stream()
@@ -314,7 +328,11 @@ final class FaultInjector {
                 && simulator.drawBoolean(0.4)) {
             simulator.loop.execute(requireNonNull(armedFaultsByName.remove(request.processName())));
         }
-        return SimulatedBucket.Fault.NONE;
+        boolean isRefused = simulator.loop.getNanoTime() < refusalEndNanos
+                && request.operation() == SimulatedBucket.Operation.PUT
+                && request.key().endsWith(".delta")
+                && !SimulatedCluster.isStagedFile(request.key());
+        return isRefused ? SimulatedBucket.Fault.REFUSE : SimulatedBucket.Fault.NONE;
     }
 
     private static void callNode(SimulatedNode node, Supplier<CompletableFuture<?>> call) {

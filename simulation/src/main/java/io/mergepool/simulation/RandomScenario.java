@@ -169,7 +169,8 @@ final class RandomScenario {
         // Statements overlap only while all their shards are served.
         double kindProbability =
                 workload == Workload.STATEMENTS ? simulator.drawElement(List.of(0.05, 0.15, 0.5)) : 0.5;
-        FaultInjector faults = new FaultInjector(cluster, placement, changesStreams, kindProbability);
+        FaultInjector faults = new FaultInjector(
+                cluster, placement, changesStreams, /* refusesFlushes= */ hasFrequentBulkCommits, kindProbability);
         faults.start();
         clients.forEach(Client::scheduleRequest);
         scheduleLongQuery();

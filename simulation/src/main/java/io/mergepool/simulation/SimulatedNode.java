@@ -66,8 +66,6 @@ final class SimulatedNode {
                         !isProtected()
                                 || isPrefetched(name)
                                 || SimulatedCluster.isStagedFile(name)
-                                || (cluster.attemptChecker.isOutputOfAbandonedInstall(name)
-                                        && !cluster.bucketChecker.hasBeenLive(name))
                                 || cluster.bucketChecker.isAbandonedOutput(
                                         name, getStatus().getJobsList()),
                         Invariant.NO_PINNED_FILE_DELETED,

@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
+import io.mergepool.testsupport.DetectsRemoval;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -214,17 +216,17 @@ final class DamagedShardTest {
         assertRowsAfterRestoration();
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.SECTIONS_OF_UNSERVED_SHARD_ARE_ARCHIVED)
     void trimsLogBesideMissingManifest() {
         trimsLogAndKeepsUnflushedRowsThroughChangesOfLeader(Damage.MISSING_MANIFEST);
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.UNREADABLE_SLOT_OF_ARCHIVE_IS_NOT_TRIMMED)
     void keepsUnreadableSlotBelowStartOfLog() {
         trimsLogAndKeepsUnflushedRowsThroughChangesOfLeader(Damage.UNREADABLE_SLOT);
     }
 
-    @Test
+    @DetectsRemoval(SafetyRule.REPLACED_ARCHIVE_STAYS_UNTIL_CHECKPOINT)
     void keepsReplacedArchiveWhileNoCheckpointNamesItsSuccessor() {
         crashWithDamage(Damage.MISSING_MANIFEST);
         assertOtherRowsLeaveLog();

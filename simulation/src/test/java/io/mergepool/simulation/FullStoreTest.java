@@ -13,8 +13,10 @@ import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.catalog.CatalogEditor;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.simulation.SimulatedBucket.Fault;
+import io.mergepool.storage.ShardSnapshot;
 import io.mergepool.store.TransferClass;
 import io.mergepool.testsupport.DetectsRemoval;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -27,7 +29,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FullStoreTest {
-    private final ScriptedCluster script = new ScriptedCluster(new BacklogBound(1000, 1L << 30, 10_000));
+    private static final BacklogBound BOUND = new BacklogBound(1000, 1L << 30, 10_000);
+
+    private ScriptedCluster script = new ScriptedCluster(BOUND);
 
     @Test
     void dropsShardWhoseFlushCannotBeStored() {
@@ -265,6 +269,73 @@ class FullStoreTest {
         script.verifyRows();
     }
 
+    /** Merges one row of each of two days in a table with a version column, and returns the file of the first day. */
+    private String mergeRowsAndRefuseFlushes() {
+        script = new ScriptedCluster(
+                BOUND,
+                TestTable.createTable(TestTable.Layout.PARTITIONED_BY_FIRST_KEY).addVersioning(Duration.ofDays(1)));
+        script.upsertRows(5, 1, 17);
+        script.compactFully();
+        script.waitUntil(() -> script.listStoredFiles().equals(script.getLiveNames()));
+        script.createTable();
+        refuseDeltaFiles();
+        assertThat(script.getLiveNames()).hasSize(2);
+        return script.getLiveNames().getFirst();
+    }
+
+    private long readLastSequence() {
+        try (ShardSnapshot snapshot = script.owner.host.acquireSnapshot(SHARD)) {
+            return snapshot.getLastSequence();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletesFilesOfDroppedPartitionAlthoughAFlushIsRefused(boolean isOwnerRestarted) {
+        String droppedName = mergeRowsAndRefuseFlushes();
+        script.upsertRows(6, 1, 2, 18);
+        script.simulator.advanceTime(Duration.ofSeconds(10));
+
+        script.dropPartitions(OptionalLong.of(0));
+
+        script.waitUntil(() -> !script.listStoredFiles().contains(droppedName));
+        assertThat(script.queryRows()).isEqualTo(script.expectedRows);
+        if (isOwnerRestarted) {
+            script.restartOwner();
+        }
+        script.cluster.bucket.releaseHeldRequests();
+        script.verifyRows();
+    }
+
+    /** The entry of a statement can name a sequence that an earlier owner has assigned. */
+    @DetectsRemoval(SafetyRule.EARLY_DROP_KEEPS_SEQUENCES_OF_REPLAY)
+    void keepsFileThatHasMadeAnUnflushedRowLate() {
+        mergeRowsAndRefuseFlushes();
+        script.upsertRows(4, 1, 18);
+        script.simulator.advanceTime(Duration.ofSeconds(10));
+        script.dropPartitions(OptionalLong.of(0));
+        script.simulator.advanceTime(Duration.ofSeconds(10));
+        long lastSequence = readLastSequence();
+
+        script.restartOwner();
+
+        assertThat(readLastSequence()).isEqualTo(lastSequence);
+        script.cluster.bucket.releaseHeldRequests();
+        script.verifyRows();
+    }
+
+    @Test
+    @ExpectedFailure("A replay needs the file in order to leave out the late row again")
+    void deletesFileThatHasMadeAnUnflushedRowLate() {
+        String droppedName = mergeRowsAndRefuseFlushes();
+        script.upsertRows(4, 1, 18);
+
+        script.dropPartitions(OptionalLong.of(0));
+
+        script.simulator.advanceTime(ScriptedCluster.TIMEOUT);
+        assertThat(script.listStoredFiles()).doesNotContain(droppedName);
+    }
+
     @Test
     void deletesTruncatedFilesAlthoughAFlushIsRefused() {
         script.upsertRows(1, 1);
@@ -392,6 +463,7 @@ class FullStoreTest {
     }
 
     private void refuseDeltaFiles() {
+        script.cluster.bucketChecker.allowEarlyDrops();
         script.cluster.bucket.setFaultScript(request -> request.key().endsWith(".delta") ? Fault.REFUSE : Fault.NONE);
     }
 }

@@ -42,6 +42,22 @@ class PartitionDropTest {
         script.verifyRows();
     }
 
+    @DetectsRemoval(SafetyRule.PREPARED_INSTALL_PINS_ITS_OUTPUTS)
+    void keepsOutputsOfFencedJobUntilTheirPreparationHasEnded() {
+        script.createTable();
+        script.upsertRows(1, 1, 2);
+        ScriptedCluster.Attempt attempt = script.beginDeltaMerge().uploadOutputs();
+        script.owner.backgroundDelay = () -> Duration.ofSeconds(20);
+        assertThat(attempt.reportResult().getIsAccepted()).isTrue();
+        script.owner.backgroundDelay = () -> Duration.ZERO;
+
+        script.dropPartitions(OptionalLong.empty());
+
+        script.waitUntil(() -> script.listStoredFiles().isEmpty());
+        script.simulator.advanceTime(Duration.ofSeconds(20));
+        script.verifyRows();
+    }
+
     private TenantTable setRetention(int retentionDays) {
         SimulatedNode node = script.owner;
         script.simulator.waitForResult(node.editor.commitRequest(

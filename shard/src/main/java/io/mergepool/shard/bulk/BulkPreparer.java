@@ -14,6 +14,7 @@ import io.mergepool.shard.write.FileReservation;
 import io.mergepool.storage.file.BaseFileMemory;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -230,10 +231,9 @@ public final class BulkPreparer {
         current.prefetchedFiles = committed.getFilesList();
         previousEnd.complete(null);
         CompletableFuture<Void> opening = shard.prefetchTable(committed, current.prefetchEnd);
-        shard.getCollector()
-                .pinFiles(
-                        KeyRanges.getNames(committed.getFilesList()),
-                        CompletableFuture.allOf(opening, current.prefetchEnd));
+        Set<String> names = KeyRanges.getNames(committed.getFilesList());
+        names.add(committed.getVisibility().getName());
+        shard.getCollector().pinFiles(names, CompletableFuture.allOf(opening, current.prefetchEnd));
         runStep(current, opening);
     }
 

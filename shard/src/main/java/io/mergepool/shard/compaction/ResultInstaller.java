@@ -144,9 +144,15 @@ final class ResultInstaller {
             });
             return;
         }
+        // A table edit or a release may remove the job while its outputs are being read or are open.
+        CompletableFuture<Void> preparationEnd = new CompletableFuture<>();
+        if (SafetyRule.PREPARED_INSTALL_PINS_ITS_OUTPUTS.isEnforced()) {
+            shard.getCollector().pinFiles(KeyRanges.getNames(outputs), preparationEnd);
+        }
         context.handleResult(
                 context.computeInBackground(() -> shard.getTable().prepareInstall(inputs, outputs)),
                 prepared -> shard.getBulkPreparer().runAfterPrefetch(() -> {
+                    preparationEnd.complete(null);
                     if (isCurrent.getAsBoolean()) {
                         job.times.prepareEndNanos = context.loop.getNanoTime();
                         job.commitInstall = () -> {
@@ -164,6 +170,7 @@ final class ResultInstaller {
                     }
                 }),
                 error -> {
+                    preparationEnd.complete(null);
                     if (!isCurrent.getAsBoolean()) {
                         prepareOutputs(job);
                         return;

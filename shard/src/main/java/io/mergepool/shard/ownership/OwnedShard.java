@@ -20,6 +20,7 @@ import io.mergepool.shard.gc.ShardCollector;
 import io.mergepool.shard.ledger.LedgerStates;
 import io.mergepool.shard.ledger.RequestLedger;
 import io.mergepool.shard.wal.ShardLog;
+import io.mergepool.shard.write.EarlyDropApplier;
 import io.mergepool.shard.write.KeySearchSchedule;
 import io.mergepool.shard.write.LedgerCheckpointSchedule;
 import io.mergepool.shard.write.LogApplier;
@@ -72,6 +73,7 @@ public final class OwnedShard {
     private final BulkPreparer bulkPreparer;
     private final ShardLog log;
     private final ShardFlusher flusher;
+    private final EarlyDropApplier earlyDrops;
     private final ShardJobs jobs;
     private final ShardCollector collector;
     private final VisibilityCheckpointer checkpointer;
@@ -114,6 +116,7 @@ public final class OwnedShard {
         this.log = shardSet.log.createShardLog(claimed.manifest(), bulkApplier, this::handleDamage);
         this.ledgerCheckpoints = new LedgerCheckpointSchedule(context, this);
         this.flusher = new ShardFlusher(context, this, shardSet.flushPolicy);
+        this.earlyDrops = new EarlyDropApplier(context, this);
         this.jobs = new ShardJobs(context, this, shardSet.jobDirectory, shardSet.backlog);
         this.keySearches = new KeySearchSchedule(context, this);
         this.checkpointer = new VisibilityCheckpointer(context, this);
@@ -323,6 +326,7 @@ public final class OwnedShard {
         jobs.handleTick();
         bulkSorter.handleTick();
         bulkPreparer.handleTick();
+        earlyDrops.handleTick();
         keySearches.handleTick();
         ledgerCheckpoints.handleTick();
         checkpointer.handleTick();

@@ -1,5 +1,6 @@
 package io.mergepool.shard.wal;
 
+import io.mergepool.common.SafetyRule;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
@@ -81,7 +82,7 @@ final class ArchiveStore {
 
     /** Returns whether only this class may delete {@code key}. */
     boolean hasKey(String key) {
-        return unusedSlotsByKey.containsKey(key);
+        return unusedSlotsByKey.containsKey(key) && SafetyRule.UNREADABLE_SLOT_OF_ARCHIVE_IS_NOT_TRIMMED.isEnforced();
     }
 
     /** Returns an archive that consists of {@code slot}, which must not be trimmed yet. */
@@ -155,7 +156,9 @@ final class ArchiveStore {
         unusedSlotsByKey.replaceAll(
                 (key, slot) -> namedKeys.contains(key) ? IN_USE : Math.min(slot, pipeline.getOpenSlot()));
         List<String> keys = unusedSlotsByKey.entrySet().stream()
-                .filter(entry -> entry.getValue() <= pipeline.getCommittedCheckpointSlot())
+                .filter(entry -> entry.getValue() <= pipeline.getCommittedCheckpointSlot()
+                        || (entry.getValue() != IN_USE
+                                && SafetyRule.REPLACED_ARCHIVE_STAYS_UNTIL_CHECKPOINT.isRemoved()))
                 .map(Map.Entry::getKey)
                 .toList();
         keys.forEach(unusedSlotsByKey::remove);

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
@@ -55,7 +56,7 @@ final class SectionArchiver {
         shards.values().stream()
                 .filter(shard -> shard.firstArchiverPassNanos.isEmpty())
                 .forEach(shard -> shard.firstArchiverPassNanos = OptionalLong.of(term.loop.getNanoTime()));
-        if (!isRunning) {
+        if (!isRunning && SafetyRule.SECTIONS_OF_UNSERVED_SHARD_ARE_ARCHIVED.isEnforced()) {
             archiveNextSlots(pipeline.getCommittedEndSlot());
         }
     }

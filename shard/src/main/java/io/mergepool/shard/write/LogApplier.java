@@ -107,18 +107,26 @@ public final class LogApplier implements ShardLog.Subscriber {
     /** Records that the manifest has {@code edits}, which have removed {@code removedFiles} from it. */
     void handleFlushedEdits(TableEdits edits, List<FileMetadata> removedFiles) {
         shard.getJobs().getTableEdits().recordFlushedDrops(edits.tombstones(), removedFiles);
-        context.handleResult(
-                CompletableFuture.runAsync(
-                        () -> {
-                            if (!removedFiles.isEmpty()) {
-                                publisher.editTable(table -> table.removeDroppedFiles(removedFiles));
-                            }
-                        },
-                        shard::executeSerially),
-                _ -> {
-                    unflushedEditCount -= edits.getCount();
-                    shard.getJobs().getTableEdits().resumeInstalls();
-                });
+        context.handleResult(removeDroppedFiles(removedFiles), _ -> {
+            unflushedEditCount -= edits.getCount();
+            shard.getJobs().getTableEdits().resumeInstalls();
+        });
+    }
+
+    /** Completes, on any thread, when the table lacks {@code files}, as the manifest does. */
+    CompletableFuture<Void> removeDroppedFiles(List<FileMetadata> files) {
+        return CompletableFuture.runAsync(
+                () -> {
+                    if (!files.isEmpty()) {
+                        publisher.editTable(table -> table.removeDroppedFiles(files));
+                    }
+                },
+                shard::executeSerially);
+    }
+
+    /** Returns whether a published entry from {@code slot} on had a row that got no sequence. */
+    boolean hasLeftOutRowsFrom(long slot) {
+        return publisher.getLateRowEndSlot() > slot;
     }
 
     public long getLastWriteNanos() {

@@ -54,6 +54,11 @@ final class ManifestEdits {
 
     /** @param manifest has the flush's delta file, which holds no truncated row */
     Manifest applyEdits(Manifest manifest) {
+        return applyEdits(manifest, Set.of());
+    }
+
+    /** @param keptNames files that only get tombstones, even if they have no other row */
+    Manifest applyEdits(Manifest manifest, Set<String> keptNames) {
         Manifest.Builder result = manifest.toBuilder().clearFiles();
         for (SchemaMessage schema : edits.schemas()) {
             if (schema.getColumnsCount() > result.getSchema().getColumnsCount()) {
@@ -62,7 +67,8 @@ final class ManifestEdits {
         }
         long truncatedSequence = edits.findTruncatedSequence().orElse(-1);
         for (FileMetadata file : manifest.getFilesList()) {
-            if (file.getMaxSequence() <= truncatedSequence || hasOnlyDroppedRows(file)) {
+            if (file.getMaxSequence() <= truncatedSequence
+                    || (hasOnlyDroppedRows(file) && !keptNames.contains(file.getName()))) {
                 removedFiles.add(file);
             } else {
                 result.addFiles(addTombstones(file));
@@ -76,7 +82,7 @@ final class ManifestEdits {
         return removedFiles;
     }
 
-    private boolean hasOnlyDroppedRows(FileMetadata file) {
+    boolean hasOnlyDroppedRows(FileMetadata file) {
         return droppedDeltaNames.contains(file.getName())
                 || overlapsByTombstone.values().stream()
                         .anyMatch(overlaps -> overlaps.get(file.getName()) == Overlap.ALL);

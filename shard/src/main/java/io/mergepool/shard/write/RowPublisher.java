@@ -65,6 +65,7 @@ final class RowPublisher {
     private volatile TableSchema schema;
     private volatile long committedSequence;
     private volatile long firstUnappliedSlot = Long.MAX_VALUE;
+    private volatile long lateRowEndSlot;
     /** Serial executor only. The tombstones up to this sequence reject no row. */
     private long expiredSequence;
     /** Serial executor only. The slot of the begin record of the shard's reservation, or NO_BEGIN_SLOT. */
@@ -126,6 +127,11 @@ final class RowPublisher {
         return SafetyRule.UNFILTERED_ENTRIES_STAY_IN_LOG.isEnforced() ? firstUnappliedSlot : Long.MAX_VALUE;
     }
 
+    /** Returns the end of the last slots with a row that got no sequence, or 0. Thread-safe. */
+    long getLateRowEndSlot() {
+        return lateRowEndSlot;
+    }
+
     /** Event loop only. */
     void handleManifestChange() {
         filter.setManifest(shard.getManifest());
@@ -164,6 +170,7 @@ final class RowPublisher {
         }
         long expandedBytes = loggedBytes;
         if (rowCount < loggedRowCount) {
+            lateRowEndSlot = position.endSlot();
             expandedBytes = parseBatches(blocks).stream()
                     .mapToLong(EncodedBatch::getExpandedBytes)
                     .sum();

@@ -8,6 +8,7 @@ import io.mergepool.format.batch.EncodedBatch;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.LedgerState;
 import io.mergepool.protocol.Manifest;
+import io.mergepool.protocol.PartitionTombstone;
 import io.mergepool.protocol.ProducerState;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
@@ -156,6 +157,12 @@ public final class ShardFlusher {
     /** Returns the live files that no attempt may take, because the running flush replaces them. */
     public Set<String> getReplacedFileNames() {
         return KeyRanges.getNames(replacedFiles);
+    }
+
+    List<PartitionTombstone> listUnflushedTombstones() {
+        return Stream.concat(flushingCommits.stream(), waitingCommits.stream())
+                .flatMap(commit -> commit.edits().tombstones().stream())
+                .toList();
     }
 
     /** Returns the fraction of the backlog bound that waits for a flush to start. */
