@@ -1,6 +1,6 @@
 # An abandoned statement kept its priority for twice its evaluation time
 
-**Found by** an independent model tester.
+**Found by** an independent model tester (`v4_statements/abandoned_statement_keeps_priority`).
 
 **Symptom.** After Ctrl-C of a slow statement that was queued at the leader, a one-row `UPDATE` took over 20 s.
 

@@ -1,6 +1,6 @@
 # A statement in a transaction fails with 42P01 when another client adds a column
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_history/add_column_fails_transaction_with_undefined_table`).
 
 **How it showed:** About two `UPDATE` statements in transactions failed with `undefined_table` for each `ALTER TABLE`, without a fault.
 

@@ -1,6 +1,6 @@
 # A series of ADD COLUMN statements ended the log leader
 
-**Found by** an independent model tester.
+**Found by** an independent model tester (`v4_limits/add_column_floods_log_leader`).
 
 **Symptom.** On an empty table of 960 columns and 4,096 shards, ten statements ended a node with a heap of 2 GiB. Another tenant's queries stopped for 18 to 32 s before that.
 

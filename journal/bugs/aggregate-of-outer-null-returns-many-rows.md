@@ -1,6 +1,6 @@
 # An aggregate of an outer untyped NULL column belonged to the wrong query
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_followups/aggregate_of_outer_null_returns_many_rows`).
 
 **How it showed:** `SELECT (SELECT count(z.x)) FROM (SELECT NULL AS x FROM t) z` gave a row for each row of `t`.
 

@@ -1,6 +1,6 @@
 # An INSERT with several rows of parameters read many snapshots
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_statements/batch_insert_reads_many_snapshots`).
 
 **How it showed:** Beside a feed that rewrote all prices at once, 14 of 16 batches of `INSERT ... SELECT` stored several editions, also older ones after newer ones.
 

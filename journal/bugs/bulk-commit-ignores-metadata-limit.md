@@ -1,6 +1,6 @@
 # A bulk commit ignores the limits on file metadata and on files
 
-Fixed. Found by an independent model tester, with no fault.
+Fixed. Found by an independent model tester (`v4_limits/bulk_commit_ignores_metadata_limit`), with no fault.
 
 With a heap of 2 GiB, small ingests of 1 MB keys were refused after 240 rows. Ingests of 100 rows were all acknowledged, and the third [made the table unreadable](bulk-write-makes-table-unreadable.md). By the same omission, each commit added a sorted run beyond `--max-backlog-files`, and could use the takeover reserve of metadata.
 

@@ -1,6 +1,6 @@
 # Late rows during a bulk commit make its table unreadable
 
-Fixed. Found by an independent model tester.
+Fixed. Found by an independent model tester (`v4_followups/bulk_commit_repeats_rows_beyond_backlog_bound`).
 
 While 300,000 rows of 1 kB waited for the pool, a feed wrote lower versions of their keys. After the commit the backlog was 330 MB, with a bound of 215 MB, and with the pool stopped every query failed.
 

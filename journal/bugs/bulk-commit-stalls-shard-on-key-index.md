@@ -1,6 +1,6 @@
 # A bulk commit stops its shard while delta keys are searched
 
-Fixed. Found by an independent model tester, with a cache smaller than the new key index.
+Fixed. Found by an independent model tester (`v4_bulk/bulk_commit_stalls_shard_on_key_index`), with a cache smaller than the new key index.
 
 After an ingest of 100,000 rows with keys of 900 bytes, no lookup was answered for 30 to 33 s. The shard had 20,000 un-merged rows.
 

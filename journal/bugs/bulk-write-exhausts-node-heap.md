@@ -1,6 +1,6 @@
 # One write above 64 MiB ends its node at every start
 
-Fixed. Found by an independent model tester, with no fault.
+Fixed. Found by an independent model tester (`v4_bulk/bulk_write_exhausts_node_heap`), with no fault.
 
 An `INSERT ... SELECT` of 3,400,000 rows into 1,000 columns was acknowledged by a node with a heap of 512 MiB. The node then exited with `OutOfMemoryError`, again within 9 s of each restart.
 

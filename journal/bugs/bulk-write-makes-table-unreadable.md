@@ -1,6 +1,6 @@
 # A write above 64 MiB makes a table with long keys unreadable
 
-Fixed. Found by an independent model tester, with no fault.
+Fixed. Found by an independent model tester (`v4_bulk/bulk_write_makes_table_unreadable`), with no fault.
 
 The third ingest of 80 rows with keys of 1 MB was acknowledged. Every query of the table then failed, because the shard "does not fit in the memory of its new owner". No merge or restart helped.
 

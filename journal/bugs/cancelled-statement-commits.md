@@ -1,6 +1,6 @@
 # A DELETE committed long after `query cancel` had succeeded
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_statements/cancelled_statement_commits`).
 
 **How it showed:** A `DELETE` waited at the leader behind a slow statement. Its cancellation exited with 0. When the other statement ended, it deleted 4,000 rows.
 

@@ -1,6 +1,6 @@
 # A COMMIT waited for as long as other clients updated its row
 
-**Found by** an independent model tester.
+**Found by** an independent model tester (`v4_followups/commit_hangs_beside_contended_updates`).
 
 **Symptom.** Beside loops of `UPDATE` on three nodes, a transaction's `COMMIT` got no response for 45 s, and then 40001.
 

@@ -1,6 +1,6 @@
 # Concurrent ingests through several nodes ended the log leader
 
-**Found by** an independent model tester.
+**Found by** an independent model tester (`v4_limits/concurrent_ingests_end_log_leader`).
 
 **Symptom.** 400 writers sent ingests of 4 MB through eight nodes with heaps of 1 GiB. A node exited with `OutOfMemoryError` within 7 s.
 

@@ -1,6 +1,6 @@
 # Concurrent readers of one unresolved page ended a node
 
-**Found by** an independent model tester.
+**Found by** an independent model tester (`v4_reads/concurrent_page_resolution_ends_node`).
 
 **Symptom.** Without cache space and with 3.3M un-compacted rows in the key range of one page, 16 counts ran a node with 1 GiB out of heap.
 

@@ -1,6 +1,6 @@
 # One tenant's conflicting updates stalled the log leader
 
-**Found by** an independent model tester.
+**Found by** an independent model tester (`v4_limits/conflicting_updates_stall_log_leader`).
 
 **Symptom.** 1,500 connections each updated two of 1,000 rows every 3 s. Another tenant got no answer for over 4 s.
 

@@ -1,6 +1,6 @@
 # A correlated subquery gave a row with -0.0 the result for 0.0
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_followups/correlated_subquery_confuses_signed_zeros`).
 
 **How it showed:** `(SELECT r.id / z.x ...)` was infinity for both zeros.
 

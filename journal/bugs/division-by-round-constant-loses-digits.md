@@ -1,6 +1,6 @@
 # Dividing a plain NUMERIC by 4 or 1000000 rounded silently or overflowed
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_sql/division_by_round_constant_loses_digits`).
 
 **How it showed:** 1.23e-16 / 1000000 gave 0, which an `UPDATE` stored. 5e18 / 4 overflowed, while 5e18 / 3 worked.
 

@@ -1,6 +1,6 @@
 # Draining a node with slow uploads stopped all queries of its tables
 
-**Found by** an independent model tester of client histories.
+**Found by** an independent model tester of client histories (`v4_history/drain_of_slow_node_stops_queries`).
 
 **Symptom.** With a node's connections to the store limited to 16 KiB/s, `node drain` did not return, and no query was answered for 47 s.
 

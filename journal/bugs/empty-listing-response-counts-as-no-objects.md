@@ -1,6 +1,6 @@
 # A listing with status 200 and an empty body counted as "no objects"
 
-**Found by** an independent model tester.
+**Found by** an independent model tester (`v4_store/empty_listing_response_counts_as_no_objects`).
 
 **Symptom.** Behind a proxy that emptied one response, `pool usage` printed only its header and succeeded. Every listing could end so: a new leader once missed stored slots, and by reading, a sweep could have missed a draining node's lease and its pins.
 

@@ -1,6 +1,6 @@
 # A zero written as `0E-18` rounded the other rows of an UPDATE
 
-**Found by:** an independent model tester, with psycopg2.
+**Found by:** an independent model tester (`v4_sql/exponent_literal_rounds_stored_decimals`), with psycopg2.
 
 **How it showed:** `UPDATE ... FROM (VALUES (1, 0E-18), (2, 9007199254740993))` stored 9007199254740992. psycopg2 writes the zero of a plain `NUMERIC` column that way.
 

@@ -1,6 +1,6 @@
 # Repeats of finished statements of 0.2.0 were refused, or returned another count
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_operations/finished_statement_is_refused_after_upgrade`).
 
 **How it showed:** Of eight repeats of a finished script, five were refused as partly applied, and two `DELETE`s returned the count of a new evaluation.
 

@@ -1,6 +1,6 @@
 # Small first writes to wide shards ended a node
 
-**Found by** an independent model tester.
+**Found by** an independent model tester (`v4_limits/first_write_to_wide_shards_ends_node`).
 
 **Symptom.** Five ingests of 48 KB into empty tables of 1,000 columns and 4,096 shards were acknowledged, and a node with 2 GiB ran out of heap.
 

@@ -1,6 +1,6 @@
 # After an acknowledged `ALTER TABLE`, a node announces the former columns
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_reads/flight_info_announces_former_columns`).
 
 **How it showed:** After a pause, `GetSchema` lacked an added column. `GetFlightInfo` lacked it too, so its `DoGet` failed with the final `NOT_FOUND`.
 

@@ -1,6 +1,6 @@
 # A slot that arrived during a recovery had no copy
 
-**Found by** an independent model tester.
+**Found by** an independent model tester (`v4_store/half_fenced_slot_has_no_copy`).
 
 **Symptom.** One PUT of a crashed leader arrived between its successor's listing and fences. The slot was adopted, a repeat was acknowledged from it, and the later loss of its one object lost the table.
 

@@ -1,6 +1,6 @@
 # Idle transactions kept cancelled memory
 
-**Found by** an independent model tester.
+**Found by** an independent model tester (`v4_postgres/idle_transaction_keeps_revoked_memory`).
 
 **Symptom.** The memory manager cancelled reservations of idle transactions, which freed nothing, so another tenant's `COPY` stayed refused.
 

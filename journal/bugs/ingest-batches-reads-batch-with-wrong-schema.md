@@ -1,6 +1,6 @@
 # `ingestBatches` swapped columns and rescaled values
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_clients/ingest_batches_reads_batch_with_wrong_schema`).
 
 **How it showed:** A second batch with another column order, decimal scale or time unit was stored with other values, without an error.
 

@@ -1,6 +1,6 @@
 # An ingest into a table that replaced another is acknowledged and not stored
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_statements/ingest_into_replaced_table_is_dropped`).
 
 **How it showed:** A node was paused for 1.2 s while two renames swapped a table. It then got an ingest with the id and rows of one that the former table had taken, and acknowledged it. The new table stayed empty.
 

@@ -1,6 +1,6 @@
 # An ingest counts as the repeat of one into a replaced table
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_clients/ingest_is_taken_for_repeat_of_replaced_table`).
 
 **How it showed:** A full refresh with unchanged rows, sent to a node that had missed the swap of its table, succeeded and stored nothing.
 

@@ -1,6 +1,6 @@
 # An ingest of '007' was dropped as a repeat of '7'
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_followups/ingest_of_other_text_counts_as_repeat`).
 
 **How it showed:** A `BIGINT` column had been replaced by a `VARCHAR`. Ingests of `'7'` and then `'007'` with one request id were both acknowledged, and the row kept `'7'`.
 

@@ -1,6 +1,6 @@
 # An ingest stream refuses a column that an acknowledged `ALTER TABLE` has added
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_clients/ingest_stream_refuses_added_column`).
 
 **How it showed:** A node that had been paused answered the batch with the final `INVALID_ARGUMENT`, which ends a `BatchWriter`. A plain ingest got `UNAVAILABLE`.
 

@@ -1,6 +1,6 @@
 # A large load fills the store, and keeps it full until its timeout
 
-Fixed. Found by an independent model tester.
+Fixed. Found by an independent model tester (`v4_operations/large_load_on_full_store_blocks_queries`).
 
 The staged files of a 70 MiB ingest left too little space for the flush that its begin record needed. Lookups in that table [waited for the flush](large-write-blocks-queries-on-full-store.md), and the load kept its files for the whole query timeout.
 

@@ -1,6 +1,6 @@
 # On a nearly full store, a large `DELETE` blocks its table's queries
 
-Fixed. Found by an independent model tester.
+Fixed. Found by an independent model tester (`v4_bulk/large_write_blocks_queries_on_full_store`).
 
 The store had room for the staged files and the begin record, but not for the flush of a feed's rows. Every query of the table then failed after 30 s, also after a restart and after `TRUNCATE`.
 

@@ -1,6 +1,6 @@
 # The sort of one large write ended every executor that took it
 
-**Found by** an independent model tester.
+**Found by** an independent model tester (`v4_bulk/large_write_exhausts_executor`).
 
 **Symptom.** An `INSERT ... SELECT` of 800,000 rows into a table of 1,000 columns ended each executor with `OutOfMemoryError`.
 

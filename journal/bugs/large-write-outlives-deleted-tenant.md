@@ -1,6 +1,6 @@
 # A large write outlives its tenant, table or token
 
-Fixed. Found by an independent model tester.
+Fixed. Found by an independent model tester (`v4_operations/large_write_outlives_deleted_tenant`).
 
 Of two ingests above 64 MiB into one table, the second stayed open for over 100 s after `tenant delete`, with its rows in the bucket. After a rotation, a write with the old token kept waiting for the pool.
 

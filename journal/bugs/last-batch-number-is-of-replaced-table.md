@@ -1,6 +1,6 @@
 # `GetLastBatchNumber` answers for the table that formerly had the name
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_statements/last_batch_number_is_of_replaced_table`).
 
 **How it showed:** A node that was paused during a swap of two tables returned 40, the number in the former table, instead of 2. A producer that resumes there skips batches.
 

@@ -1,6 +1,6 @@
 # `GetLastBatchNumber` reads a table that was renamed away
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_clients/last_batch_number_reads_replaced_table`).
 
 **How it showed:** After a pause of a second during a swap, the node returned 100 instead of 3.
 

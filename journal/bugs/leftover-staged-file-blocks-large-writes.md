@@ -1,6 +1,6 @@
 # One staged file that outlives its deletion blocks a table's large writes
 
-Fixed. Found by an independent model tester.
+Fixed. Found by an independent model tester (`v4_store/leftover_staged_file_blocks_large_writes`).
 
 The store denied the deletion of a cancelled ingest's staged files, or a PUT landed after it. The next large ingest then waited until its deadline.
 

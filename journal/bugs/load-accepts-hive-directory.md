@@ -1,6 +1,6 @@
 # `load` replaced a Hive-style directory's column by NULL
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_clients/load_accepts_hive_directory`).
 
 **How it showed:** `load export/order_date=2026-11-25`, and `load export` above `OrderDate=2026-11-25`, exited 0 and stored NULL dates.
 

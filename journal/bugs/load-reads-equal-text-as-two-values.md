@@ -1,6 +1,6 @@
 # One load stored `1.234` as 1234 and as 1.234
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_clients/load_reads_equal_text_as_two_values`).
 
 **How it showed:** Of two exports of one system, only the first had a value that showed the decimal comma. The second got the default.
 

@@ -1,6 +1,6 @@
 # `load` reported "No rows were loaded" for a committed load
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_followups/load_reports_no_rows_after_commit`).
 
 **How it showed:** A load was refused for backpressure. Its next attempt committed and lost the response, and then the token was rotated.
 

@@ -1,6 +1,6 @@
 # The rerun of a load of 0.3.0 stored the file again after ADD COLUMN
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_followups/load_rerun_after_upgrade_revives_rows`).
 
 **How it showed:** The rerun of 150,000 rows with the same `--producer-id` revived 1,000 deleted rows and undid 1,000 updates.
 

@@ -1,6 +1,6 @@
 # `load` reported success and stored nothing for a file that was edited back
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_clients/load_skips_reverted_file`).
 
 **How it showed:** Three runs with one `--producer-id` had the quantities 5, 0 and 5. The third printed `Loaded 2 rows`, and the quantity stayed 0.
 

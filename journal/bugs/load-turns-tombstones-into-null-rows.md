@@ -1,6 +1,6 @@
 # `--ignore-extra-columns` turned a change file's deletes into rows of NULLs
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_clients/load_turns_tombstones_into_null_rows`).
 
 **How it showed:** The row `2,,true` under the header `id,name,_deleted` replaced key 2 with a NULL name.
 

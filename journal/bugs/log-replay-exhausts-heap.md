@@ -1,6 +1,6 @@
 # The replay of large slots ended every node that led the stream
 
-**Found by** an independent model tester.
+**Found by** an independent model tester (`v4_store/log_replay_exhausts_heap`).
 
 **Symptom.** After 45 small writes and eleven ingests of 20 MB, the leader was killed. Each successor with a heap of 1 GiB exited with `OutOfMemoryError`, after about 48 GETs for 12 slots.
 

@@ -1,6 +1,6 @@
 # The loss of a stream's record lost every tenant of the stream
 
-**Found by** an independent model tester.
+**Found by** an independent model tester (`v4_store/lost_stream_record_loses_all_tenants`).
 
 **Symptom.** One deleted or flipped `wal/0/leader` made every request of a healthy group fail with `CORRUPT_DATA`, also after a restart. The only remedy was to delete the tenants.
 

@@ -1,6 +1,6 @@
 # A misplaced log slot lost acknowledged rows without an error
 
-**Found by** an independent model tester.
+**Found by** an independent model tester (`v4_store/misplaced_slot_loses_rows_silently`).
 
 **Symptom.** The slot of a `DELETE` that matched no row was copied over that of an `INSERT`. After a restart the inserted row was gone, although its slot's copy was intact.
 

@@ -1,6 +1,6 @@
 # A wholly missing log stream was reported as invalid tokens and missing tables
 
-**Found by** an independent model tester.
+**Found by** an independent model tester (`v4_operations/missing_log_stream_reports_invalid_token`).
 
 **Symptom.** With every object of a stream deleted, the nodes started an empty one. A valid token was "not valid", and the tenant and its tables "did not exist". Nothing suggested a restore.
 

@@ -1,6 +1,6 @@
 # psycopg's transaction block ended normally and stored nothing
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_postgres/nested_rollback_loses_outer_writes`).
 
 **How it showed:** An inner `connection.transaction()` block wrote a row and raised. The outer block then ended without an exception, and its own rows were not stored.
 

@@ -1,6 +1,6 @@
 # Valid writes get final errors from a table's former definition
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_statements/outdated_definition_gives_final_error`).
 
 **How it showed:** After `DROP COLUMN` of a `NOT NULL` column, a node that had been paused refused an `INSERT` without it as `INVALID_ARGUMENT`. It refused an added column in an ingest stream too.
 

@@ -1,6 +1,6 @@
 # Merges of well-compressed rows counted as short, and ended the executor
 
-**Found by** an independent model tester.
+**Found by** an independent model tester (`v4_bulk/overlapped_merges_exhaust_executor`).
 
 **Symptom.** Four tables with five runs of rows of 45 MB were compacted together, and the executor exited with `OutOfMemoryError`.
 

@@ -1,6 +1,6 @@
 # A valid parameter value failed a prepared query
 
-**Found by:** an independent model tester, with pgjdbc.
+**Found by:** an independent model tester (`v4_postgres/parameter_value_fails_prepared_query`), with pgjdbc.
 
 **How it showed:** `coalesce(quantity, ?)` with `setLong` failed with 0A000 for 5,000,000,000 after six executions with 1, which aborted the transaction.
 

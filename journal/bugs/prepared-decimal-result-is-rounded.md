@@ -1,6 +1,6 @@
 # From its fifth execution on, a pgjdbc query returned rounded decimals
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_postgres/prepared_decimal_result_is_rounded`).
 
 **How it showed:** `SELECT price * ?` gave 21.639175 four times, and then 21.64.
 

@@ -1,6 +1,6 @@
 # The repeat of an ingest of 0.3.0 was stored again as a bulk commit
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_operations/repeated_ingest_becomes_bulk_commit_after_upgrade`).
 
 **How it showed:** 0.3.0 acknowledged 48 MB of rows. After the upgrade and three `ADD COLUMN`s, their repeat exceeded 64 MiB. It revived 1,000 deleted rows and undid 1,000 updates.
 

@@ -1,6 +1,6 @@
 # A repeated INSERT ... SELECT of 0.1.0 was applied again
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_operations/repeated_insert_select_applies_twice_after_upgrade`).
 
 **How it showed:** A statement that adds payments to balances was repeated after the upgrade. The sum was 1,100 instead of 1,050.
 

@@ -1,6 +1,6 @@
 # A repeated UPDATE of 0.2.0 was applied again through a chain
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_operations/repeated_update_applies_twice_after_upgrade`).
 
 **How it showed:** 100 repeats and 100 new increments of one row, sent together after the upgrade, gave about 290 instead of 200.
 

@@ -1,6 +1,6 @@
 # Restoring a catalog from before the upgrade revives a rotated token and loses tables
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_followups/restored_catalog_changes_home_stream`).
 
 **How it showed:** After the procedure of `docs/recovery.md` with a catalog of 0.3.0 that listed nine nodes, one tenant had its revoked token again, and had lost its newer table.
 

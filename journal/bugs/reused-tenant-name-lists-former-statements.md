@@ -1,6 +1,6 @@
 # A new tenant's `query list` shows the SQL of a deleted tenant of that name
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_reads/reused_tenant_name_lists_former_statements`).
 
 **How it showed:** A large statement of the deleted tenant was still waiting, and the successor saw its text and could cancel it.
 

@@ -1,6 +1,6 @@
 # A rotated token's query reads rows that were written after the rotation
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_reads/rotated_token_reads_later_rows`).
 
 **How it showed:** A query that had waited for a permit failed with an error that quoted a value written 5 s after the rotation.
 

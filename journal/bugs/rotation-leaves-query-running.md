@@ -1,6 +1,6 @@
 # A token rotation does not end a query that has no row yet
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_postgres/rotation_leaves_query_running`).
 
 **How it showed:** An aggregation of the old token was still running 30 s after the rotation, on both protocols. By reading, its idle connections stayed open.
 

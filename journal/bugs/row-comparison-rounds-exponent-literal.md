@@ -1,6 +1,6 @@
 # A row comparison with an exponent literal matched neighboring keys
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_sql/row_comparison_rounds_exponent_literal`).
 
 **How it showed:** `DELETE ... WHERE (account, line) IN ((1E+18, 1))` also removed the accounts 10^18 - 1 and 10^18 + 1.
 

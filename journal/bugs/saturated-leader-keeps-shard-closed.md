@@ -1,6 +1,6 @@
 # A saturated log leader kept a shard closed, and served tenants in order of arrival
 
-**Found by** an independent model tester, and the order by reading.
+**Found by** an independent model tester (`v4_followups/saturated_leader_keeps_shard_closed`), and the order by reading.
 
 **Symptom.** Two tenants offered more than the link to the store carried. After a node's loss, a third tenant's queries got no answer until that load stopped.
 

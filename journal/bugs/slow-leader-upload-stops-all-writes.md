@@ -1,6 +1,6 @@
 # A log leader with slow uploads stopped all writes
 
-**Found by** an independent model tester of client histories.
+**Found by** an independent model tester of client histories (`v4_history/slow_leader_upload_stops_all_writes`).
 
 **Symptom.** With the leader's connections to the store limited to 16 KiB/s, no write of any tenant was answered for 58 s, until the fault ended.
 

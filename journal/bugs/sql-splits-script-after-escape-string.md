@@ -1,6 +1,6 @@
 # `mergepool sql` ran an UPDATE without its WHERE clause
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_clients/sql_splits_script_after_escape_string`).
 
 **How it showed:** After `E'O\'Brien'`, a semicolon in a comment ended the statement, and all rows were overwritten.
 

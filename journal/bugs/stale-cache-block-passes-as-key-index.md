@@ -1,6 +1,6 @@
 # After a lost cache write, a node returned another tenant's keys
 
-**Found by** an independent model tester.
+**Found by** an independent model tester (`v4_reads/stale_cache_block_passes_as_key_index`).
 
 **Symptom.** Two tenants loaded tables of the same shape, one after the other, and the cache file then got its earlier content back, as after a failed writeback. The second tenant read the first one's keys, and an upsert left two rows.
 

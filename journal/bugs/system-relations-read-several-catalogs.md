@@ -1,6 +1,6 @@
 # One query reads its system relations from different catalog versions
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_reads/system_relations_read_several_catalogs`).
 
 **How it showed:** During renames, a join of `information_schema.tables` and `columns` showed a table without columns in 35 of 739 answers. By reading, a join with a stored table had the names of its planning time and the rows of a later position.
 

@@ -1,6 +1,6 @@
 # The COMMIT of a batch stalled the log leader
 
-**Found by** an independent model tester.
+**Found by** an independent model tester (`v4_postgres/batch_commit_stalls_other_tenants`).
 
 **Symptom.** A transaction of 20,000 keyed statements committed after another statement had written 350,000 other keys. The leader was busy for 15 to 28 s and was replaced, and the `COMMIT` failed with 40001.
 

@@ -1,6 +1,6 @@
 # CAST(x AS DECIMAL) rounded silently inside floor, ceil and comparisons
 
-**Found by:** an independent model tester.
+**Found by:** an independent model tester (`v4_sql/unscaled_decimal_cast_rounds_before_floor`).
 
 **How it showed:** `floor(CAST(s AS DECIMAL))` of 20 nines after the point gave 1, and `ceil` of 1e-20 gave 0. `ceil(a / b)` of a tiny quotient did the same.
 

@@ -1,6 +1,6 @@
 # One uuid parameter was two keys in the text and the binary format
 
-**Found by:** an independent model tester, with psycopg 3.
+**Found by:** an independent model tester (`v4_followups/uuid_parameter_depends_on_format`), with psycopg 3.
 
 **How it showed:** A key that was inserted with `%b` was not found with `%t`, and an upsert added a second row.
 

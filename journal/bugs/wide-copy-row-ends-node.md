@@ -1,6 +1,6 @@
 # One wide COPY line ended a node
 
-**Found by** an independent model tester.
+**Found by** an independent model tester (`v4_postgres/wide_copy_row_ends_node`).
 
 **Symptom.** A line with 1,000 values of 1 MiB ran a node with 1 GiB out of heap.
 

@@ -1,6 +1,6 @@
 # One wide result row ended a node
 
-**Found by** an independent model tester.
+**Found by** an independent model tester (`v4_postgres/wide_result_row_ends_node`).
 
 **Symptom.** A row of 200 values of 1 MiB, read through the PostgreSQL port, ran a node with 1 GiB out of heap.
 
