@@ -155,6 +155,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [One snapshot per shard for a query](query-snapshots.md)
 - [Exactly-once requests and statements](retries.md)
 - [Repeats of requests from before format version 4](legacy-repeats.md)
+- [Which code for earlier releases stays](code-for-earlier-releases.md)
 - [The identity of a load](load-identity.md)
 - [UPDATE and DELETE that read other rows](keyed-mutations.md)
 - [Statements beside feeds](statements-beside-feeds.md)

@@ -9,8 +9,9 @@ previous token.
 **Cause.** The command generates the token and sends its hash. A node of 0.2.0 ignores that field and returns a token of its
 own, which the command discarded.
 
-**Fix.** `TenantChanges` returns the response's token if it has one.
+**Fix.** In releases 0.3.0 and 0.4.0, `TenantChanges` returned the response's token if it had one. The upgrade steps now put the command after the nodes, so
+[that code and its test are deleted](../code-for-earlier-releases.md).
 
 **Cost.** None.
 
-**Test.** `TenantChangesTest`. It was not run on the unfixed code; the tester's script fails there.
+**Test.** `TenantChangesTest`, until then. It was not run on the unfixed code; the tester's script fails there.

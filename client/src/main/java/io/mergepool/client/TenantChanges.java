@@ -5,7 +5,6 @@ import io.mergepool.protocol.AdminServiceGrpc;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.TenantPolicy;
 import io.mergepool.protocol.TenantReference;
-import io.mergepool.protocol.TenantToken;
 import io.mergepool.protocol.TenantUpdate;
 import java.util.function.LongFunction;
 
@@ -18,37 +17,32 @@ public record TenantChanges(MergepoolClient admin) {
     /** Returns the new tenant's token. */
     public String createTenant(TenantUpdate update) {
         String token = Secrets.generateToken();
-        TenantToken response = changeConditionally(catalogVersion -> admin.callAdmin(
+        var _ = changeConditionally(catalogVersion -> admin.callAdmin(
                 AdminServiceGrpc.getCreateTenantMethod(),
                 update.toBuilder()
                         .setTokenHash(Secrets.hashToken(token))
                         .setCatalogVersion(catalogVersion)
                         .build()));
-        return selectStoredToken(response, token);
+        return token;
     }
 
     /** Returns the new token. */
     public String rotateToken(String tenantName) {
         String token = Secrets.generateToken();
-        TenantToken response = changeConditionally(catalogVersion -> admin.callAdmin(
+        var _ = changeConditionally(catalogVersion -> admin.callAdmin(
                 AdminServiceGrpc.getRotateTokenMethod(),
                 TenantReference.newBuilder()
                         .setTenantName(tenantName)
                         .setTokenHash(Secrets.hashToken(token))
                         .setCatalogVersion(catalogVersion)
                         .build()));
-        return selectStoredToken(response, token);
+        return token;
     }
 
     public TenantPolicy updateTenant(TenantUpdate update) {
         return changeConditionally(catalogVersion -> admin.callAdmin(
                 AdminServiceGrpc.getUpdateTenantMethod(),
                 update.toBuilder().setCatalogVersion(catalogVersion).build()));
-    }
-
-    /** A node of release 0.2.0 ignores token_hash, and returns a token of its own. */
-    private static String selectStoredToken(TenantToken response, String proposedToken) {
-        return response.getToken().isEmpty() ? proposedToken : response.getToken();
     }
 
     private <T> T changeConditionally(LongFunction<T> change) {

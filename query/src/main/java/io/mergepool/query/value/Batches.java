@@ -19,19 +19,6 @@ public final class Batches {
 
     private Batches() {}
 
-    public static BatchIterator createIterator(List<RowBatch> batches) {
-        Iterator<RowBatch> iterator = batches.iterator();
-        return new BatchIterator() {
-            @Override
-            public @Nullable RowBatch readBatch() {
-                return iterator.hasNext() ? iterator.next() : null;
-            }
-
-            @Override
-            public void close() {}
-        };
-    }
-
     public static @Nullable Object[] readRow(RowBatch batch, List<ColumnType> types, int rowIndex) {
         @Nullable Object[] row = new Object[types.size()];
         for (int index = 0; index < row.length; index++) {

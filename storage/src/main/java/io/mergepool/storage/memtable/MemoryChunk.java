@@ -246,11 +246,6 @@ public final class MemoryChunk extends Segment implements IntFunction<ColumnPage
         return column == null ? MemoryColumn.getNullPage(types.get(columnIndex).isBytes()) : column.getPage();
     }
 
-    /** Returns the bits of the rows from {@code 64 * wordIndex} on. */
-    public long getVisibleOrTombstoneBits(int wordIndex) {
-        return visibleBits[wordIndex] | tombstoneBits[wordIndex];
-    }
-
     public boolean isTombstone(int rowIndex) {
         return (tombstoneBits[rowIndex >>> 6] & (1L << rowIndex)) != 0;
     }
