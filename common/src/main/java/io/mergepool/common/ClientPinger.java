@@ -4,6 +4,7 @@ import io.grpc.Attributes;
 import io.grpc.ServerCall;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
 import java.time.Duration;
@@ -99,6 +100,15 @@ public final class ClientPinger extends Http2FrameListenerDecorator implements C
                     sendNanos, System.currentTimeMillis(), sendPing().thenApply(_ -> sendNanos));
         }
         return recentPing.acknowledgement();
+    }
+
+    void resetStream(int streamId, Http2Error error) {
+        context.executor().execute(() -> {
+            if (handler.connection().stream(streamId) != null) {
+                var _ = handler.resetStream(context, streamId, error.code(), context.newPromise());
+                context.flush();
+            }
+        });
     }
 
     @Override

@@ -94,6 +94,7 @@ final class UploadFrameListener extends Http2FrameListenerDecorator {
         if (headers.path() != null
                 && TENANT_PATH_PREFIXES.stream().anyMatch(AsciiString.of(headers.path())::startsWith)) {
             handler.connection().stream(streamId).setProperty(uploadKey, new Upload(context));
+            StreamResets.addStreamId(headers, streamId);
         }
         super.onHeadersRead(context, streamId, headers, dependency, weight, isExclusive, padding, isEnd);
     }

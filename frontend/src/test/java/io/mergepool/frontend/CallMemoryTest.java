@@ -16,6 +16,8 @@ import org.apache.arrow.flight.FlightClient;
 import org.apache.arrow.flight.FlightDescriptor;
 import org.apache.arrow.flight.FlightRuntimeException;
 import org.apache.arrow.flight.FlightStatusCode;
+import org.apache.arrow.flight.FlightStream;
+import org.apache.arrow.flight.Ticket;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementIngest;
 import org.apache.arrow.vector.IntVector;
 import org.apache.arrow.vector.VarCharVector;
@@ -117,6 +119,40 @@ class CallMemoryTest {
         }
         assertThat(server.queryText("SELECT count(*) FROM t")).isEqualTo("0");
         sendRows(4 * MIB).finishIngest();
+        assertThat(server.queryText("SELECT count(*) FROM t")).isEqualTo("4096");
+    }
+
+    @Test
+    void discardsUnreadResultsWhenDirectMemoryIsFull() throws Exception {
+        sendRows(4 * MIB).finishIngest();
+        Ticket ticket = server.sqlClient
+                .execute("SELECT a.s FROM t a, t b", SqlServerFixture.createHeaders("acme"))
+                .getEndpoints()
+                .getFirst()
+                .getTicket();
+        FlightStream result = server.flightClient.getStream(ticket, SqlServerFixture.createHeaders("acme"));
+        SqlServerFixture.waitUntil(() -> memory.getReservedBytes(MemoryUse.NETWORK) > MIB / 4);
+
+        List<MemoryReservation> otherMessages = IntStream.range(0, 96)
+                .mapToObj(index -> memory.createReservation("other" + index, MemoryUse.NETWORK))
+                .toList();
+        otherMessages.forEach(reservation -> reservation.forceReserveBytes(MIB / 8));
+        SqlServerFixture.waitUntil(() -> memory.getReservedBytes(MemoryUse.NETWORK) == 12 * MIB
+                && memory.getReservedBytes(MemoryUse.STATEMENT) == 0);
+        otherMessages.forEach(MemoryReservation::close);
+
+        assertThatThrownBy(() -> {
+                    try (result) {
+                        while (result.next()) {
+                            assertThat(result.getRoot().getRowCount()).isPositive();
+                        }
+                    }
+                })
+                .isInstanceOfSatisfying(
+                        FlightRuntimeException.class,
+                        error -> assertThat(error.status().code())
+                                .as(error.getMessage())
+                                .isEqualTo(FlightStatusCode.RESOURCE_EXHAUSTED));
         assertThat(server.queryText("SELECT count(*) FROM t")).isEqualTo("4096");
     }
 

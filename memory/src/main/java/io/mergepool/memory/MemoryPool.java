@@ -168,6 +168,8 @@ final class MemoryPool {
         long minFreeBytes = capacityBytes / MIN_FREE_DIVISOR;
         while (refusedBytes != Long.MAX_VALUE || capacityBytes - reservedBytes.get() < minFreeBytes) {
             long freeBytes = capacityBytes - reservedBytes.get();
+            // A refusal can be due to allocations beyond their reservations.
+            long unreservedBytes = freeBytes - Math.min(freeBytes, measureFreeBytes.getAsLong());
             TenantMemory largestTenant = null;
             long largestBytes = 0;
             for (TenantMemory tenant : tenants.values()) {
@@ -178,10 +180,9 @@ final class MemoryPool {
                     largestBytes = tenant.getShareBytes() - cancelledBytes;
                 }
             }
-            boolean isUnfair =
-                    largestBytes / 2 > refusedBytes && freeBytes < refusedBytes + refusedBytes / SHARE_TO_FREE_RATIO;
-            boolean isWithinShare =
-                    largestBytes / SHARE_TO_FREE_RATIO <= Math.min(freeBytes, measureFreeBytes.getAsLong());
+            boolean isUnfair = largestBytes / 2 > refusedBytes
+                    && freeBytes - unreservedBytes < refusedBytes + refusedBytes / SHARE_TO_FREE_RATIO;
+            boolean isWithinShare = largestBytes / SHARE_TO_FREE_RATIO <= freeBytes - unreservedBytes;
             // A tenant that holds less than one step is not the cause of a full pool.
             if (largestTenant == null
                     || isWithinShare

@@ -201,6 +201,24 @@ class MemoryManagerTest {
     }
 
     @Test
+    void cancelsForTenantThatMeasuredMemoryRefuses() {
+        AtomicLong allocatedBytes = new AtomicLong();
+        MemoryManager memory = new MemoryManager(400 * MIB, 400 * MIB, allocatedBytes::get, () -> 0, Runnable::run);
+        MemoryReservation result = memory.createReservation("reader", MemoryUse.NETWORK);
+        result.reserveBytes(200 * MIB);
+        result.setCancellationHandler(_ -> {
+            result.close();
+            allocatedBytes.set(0);
+        });
+        allocatedBytes.set(380 * MIB);
+        MemoryReservation message = memory.createReservation("writer", MemoryUse.NETWORK);
+
+        assertThatThrownBy(() -> message.reserveBytes(28 * MIB)).hasMessageContaining("at its share");
+
+        assertThat(message.tryReserveBytes(28 * MIB)).isTrue();
+    }
+
+    @Test
     void staysWithinCapacityUnderConcurrentUse() {
         IntStream.range(0, 8).parallel().forEach(seed -> {
             SplittableRandom random = new SplittableRandom(seed);

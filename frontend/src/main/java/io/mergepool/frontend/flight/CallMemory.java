@@ -13,6 +13,7 @@ import io.grpc.Status;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.StreamResets;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
@@ -46,6 +47,7 @@ public final class CallMemory extends ServerStreamTracer {
     private static final long UNRESERVED_MESSAGE_BYTES = 4 << 10;
     private static final long SMALL_MESSAGE_BYTES = 2 << 20;
     private static final long MEDIUM_MESSAGE_BYTES = 12 << 20;
+    private static final long LARGE_MESSAGE_BYTES = 28 << 20;
 
     /** Protobuf collects a large field in pieces and then joins them. */
     private static final int PARSED_COPY_COUNT = 2;
@@ -169,7 +171,9 @@ public final class CallMemory extends ServerStreamTracer {
             updateReservations();
         }
         return new ReleasingListener<>(
-                refusal == null ? next.startCall(new ReservingCall<>(call), headers) : new ServerCall.Listener<>() {},
+                refusal == null
+                        ? next.startCall(new ReservingCall<>(call, headers, newReservations.direct), headers)
+                        : new ServerCall.Listener<>() {},
                 newReservations);
     }
 
@@ -244,21 +248,44 @@ public final class CallMemory extends ServerStreamTracer {
     private long estimateMessageBytes(long maxBytes) {
         long stepBytes = partialMessageBytes <= SMALL_MESSAGE_BYTES
                 ? 0
-                : partialMessageBytes <= MEDIUM_MESSAGE_BYTES ? MEDIUM_MESSAGE_BYTES : SqlLimits.MAX_WRITE_BYTES;
+                : partialMessageBytes <= MEDIUM_MESSAGE_BYTES
+                        ? MEDIUM_MESSAGE_BYTES
+                        : partialMessageBytes <= LARGE_MESSAGE_BYTES ? LARGE_MESSAGE_BYTES : SqlLimits.MAX_WRITE_BYTES;
         return Math.max(partialMessageBytes, Math.min(stepBytes, maxBytes));
     }
 
     /** Ignores the handler once the call is refused. */
     private final class ReservingCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
-        ReservingCall(ServerCall<Q, R> call) {
+        private final Metadata headers;
+        private final MemoryReservation direct;
+        private boolean isCancellable;
+
+        ReservingCall(ServerCall<Q, R> call, Metadata headers, MemoryReservation direct) {
             super(call);
+            this.headers = headers;
+            this.direct = direct;
+        }
+
+        /** The results of a write are never discarded, because the reset would read as a refusal. */
+        private void allowCancellation() {
+            if (!isCancellable
+                    && !isWriting
+                    && direct.getUsedBytes() > 0
+                    && getMethodDescriptor().getType().clientSendsOneMessage()) {
+                isCancellable = true;
+                // The manager's thread must not wait for the monitor of this call.
+                direct.setCancellationHandler(error -> Thread.startVirtualThread(() -> {
+                    closeWithError(error);
+                    StreamResets.resetStream(this, headers);
+                }));
+            }
         }
 
         @Override
-        public void sendHeaders(Metadata headers) {
+        public void sendHeaders(Metadata responseHeaders) {
             synchronized (CallMemory.this) {
                 if (!isClosed) {
-                    super.sendHeaders(headers);
+                    super.sendHeaders(responseHeaders);
                 }
             }
         }
@@ -270,6 +297,7 @@ public final class CallMemory extends ServerStreamTracer {
                 updateReservations();
                 if (!isClosed) {
                     super.sendMessage(message);
+                    allowCancellation();
                     isWriting &= getMethodDescriptor().getType().clientSendsOneMessage();
                 }
             }
