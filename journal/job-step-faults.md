@@ -26,3 +26,17 @@ No checkpoint preserves a sort or a part of an upload, so the share within 30 s 
 | Double that time with each futile attempt | Ends, but the third attempt already breaks the 30 s, even in a large pool |
 | Store the sorted runs as checkpoints | Solves the sort but not the upload, and writes every delta row once more |
 | Abort only for a tenant below its floor, and never a tenant's oldest merge | Chosen. In `AbortTest` the waiting tenant has its share within 25 s, with one abort for each missing slot |
+
+## Runs on real processes
+
+Each shared three CPUs with other clusters.
+
+| Run | Result |
+|---|---|
+| One tenant's two uploads, limited to 300 KB/s, hold both slots, and another tenant requests a merge | Installed after 127 s before the abort existed, and after 20 s with it. With the CPUs saturated, the whole command took 39 s |
+| A slow merge beside a partition drop every 6 s | Not installed after 20 drops before [the fix](merges-across-drops.md), and after 3 with it |
+| One slot is held for 125 s, while the active scheduler is killed twice, paused and stopped | 100 slot-seconds were stored, within the documented loss, and never more than had elapsed |
+| One of two nodes cannot reach the scheduler | Its shards' writes stayed refused, and resumed 2 s after `node drain` |
+
+The last case is left to the operator. To that node the pool is down, which is documented backpressure. Yielding its shards would need one more failure detector, a
+comparison with the peers' connections, and would put a full backlog into their takeover reserve. That was not built.
