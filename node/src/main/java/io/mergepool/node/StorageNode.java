@@ -372,6 +372,7 @@ final class StorageNode implements Incarnation {
     @Override
     public void stopGracefully(Duration gracePeriod) throws InterruptedException {
         isStopping = true;
+        jobQueue.announceStop();
         long deadlineNanos = System.nanoTime() + gracePeriod.toNanos();
         try {
             Futures.awaitResult(membership.leaveGroup(), SHUTDOWN_STEP_TIMEOUT, "hand over the shards");

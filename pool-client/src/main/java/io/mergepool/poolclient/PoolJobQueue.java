@@ -62,6 +62,7 @@ public final class PoolJobQueue implements JobQueue, AutoCloseable {
     private boolean isResendingJobs;
     private boolean isFlushScheduled;
     private boolean wasConnected;
+    private boolean isStopping;
 
     /**
      * @param nodeAddress HOST:PORT at which executors reach the node's JobService
@@ -176,6 +177,16 @@ public final class PoolJobQueue implements JobQueue, AutoCloseable {
         });
     }
 
+    /** Reports the node as draining at once. It may exit before the next heartbeat, and would then count as lost. */
+    public void announceStop() {
+        loop.execute(() -> {
+            isStopping = true;
+            if (link.isConnected()) {
+                link.send(takeStatusUpdate().build());
+            }
+        });
+    }
+
     @Override
     public void close() {
         loop.execute(link::close);
@@ -250,6 +261,19 @@ public final class PoolJobQueue implements JobQueue, AutoCloseable {
             }
         }
         return update.build();
+    }
+
+    private NodeUpdate.Builder takeStatusUpdate() {
+        NodeStatus status = statusSupplier.get();
+        long failedJobCount = status.getJobsList().stream()
+                .filter(TenantBacklogSummary::hasJobFailed)
+                .count();
+        NodeUpdate.Builder update =
+                takeUpdate().toBuilder().setStatus(truncateStatus(status)).setFailedJobCount((int) failedJobCount);
+        if (isStopping) {
+            update.getStatusBuilder().setIsDraining(true);
+        }
+        return update;
     }
 
     private void deferJobs(NodeDirective directive) {
@@ -329,18 +353,9 @@ public final class PoolJobQueue implements JobQueue, AutoCloseable {
 
         @Override
         public NodeUpdate createHeartbeat() {
-            NodeUpdate.Builder heartbeat = NodeUpdate.newBuilder().setIsHeartbeat(true);
-            if (link.isConnected()) {
-                NodeStatus status = statusSupplier.get();
-                long failedJobCount = status.getJobsList().stream()
-                        .filter(TenantBacklogSummary::hasJobFailed)
-                        .count();
-                heartbeat
-                        .mergeFrom(takeUpdate())
-                        .setStatus(truncateStatus(status))
-                        .setFailedJobCount((int) failedJobCount);
-            }
-            return heartbeat.build();
+            return (link.isConnected() ? takeStatusUpdate() : NodeUpdate.newBuilder())
+                    .setIsHeartbeat(true)
+                    .build();
         }
 
         @Override

@@ -145,6 +145,20 @@ class IncidentStatusTest {
     }
 
     @Test
+    void reportsNoNodeThatStopsBetweenTwoHeartbeats() {
+        SchedulerTerm term = new SchedulerTerm();
+        PoolJobQueue stopped = term.startQueue(createStatus("stopped"));
+        PoolJobQueue failed = term.startQueue(createStatus("failed"));
+        term.fixture.advanceSeconds(3);
+
+        stopped.announceStop();
+        stopped.close();
+        failed.close();
+
+        assertThat(term.listLostNamesAfter(1)).containsExactly("east/failed");
+    }
+
+    @Test
     void replacesDamagedRoster() {
         store.put("scheduler/nodes", ByteBuffer.wrap(new byte[9])).join();
         SchedulerTerm first = new SchedulerTerm();

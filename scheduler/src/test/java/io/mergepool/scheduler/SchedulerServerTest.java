@@ -289,6 +289,9 @@ class SchedulerServerTest {
                 .addPolicies(SchedulerFixture.createPolicy(tenantName, 1).setIsCompactionPaused(true));
         update.getStatusBuilder()
                 .setGroupName("east")
+                .setBacklogRowCount(850)
+                .setAdmissionLimitRowCount(500)
+                .setMaxBacklogRowCount(1000)
                 .addTenantBacklogsBuilder()
                 .setTenantName(tenantName)
                 .setRowCount(850)
@@ -302,7 +305,7 @@ class SchedulerServerTest {
             sendRepeatedly(pool.connectNode(new RecordingObserver<>()), update.build());
 
             assertThat(browser.waitForText("Silent storage nodes"))
-                    .contains("are not counted: 1 (east/paused)", "850")
+                    .contains("is not counted: 1 (east/paused)", "170% of row limit")
                     .contains(
                             "Tenants whose writes are refused: 1 (east/%s: compaction is paused)".formatted(tenantName))
                     .doesNotContain("1,700");

@@ -57,7 +57,7 @@ record DashboardData(
             double entitledSlotCount,
             int waitingJobCount) {}
 
-    /** @param backlogFraction the largest of the fractions of the bounds in rows, bytes and files */
+    /** @param backlogFraction the largest of the fractions of the admission limits in rows, bytes and files */
     record NodeEntry(String name, long backlogRowCount, double backlogFraction, String boundName, boolean isSilent) {}
 
     record BacklogEntry(
@@ -236,7 +236,7 @@ record DashboardData(
                 node.getNodeName(),
                 node.getBacklogRowCount(),
                 nearestBound.getValue(),
-                nearestBound.getKey(),
+                nearestBound.getKey() + (node.getAdmissionLimitRowCount() > 0 ? " limit" : " bound"),
                 isSilent);
     }
 

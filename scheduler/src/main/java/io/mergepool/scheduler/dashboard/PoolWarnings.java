@@ -35,7 +35,7 @@ final class PoolWarnings {
         addListWarning(warnings, "Disconnected storage nodes", snapshot.lostNodeNames());
         addListWarning(
                 warnings,
-                "Silent storage nodes, whose backlog and jobs are not counted",
+                "Silent storage nodes, whose backlog is not counted",
                 snapshot.silentNodes().stream()
                         .map(node -> node.getGroupName() + "/" + node.getNodeName())
                         .toList());

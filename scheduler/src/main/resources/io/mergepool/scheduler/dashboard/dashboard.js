@@ -68,7 +68,7 @@ function renderTable(id, columns, rows) {
   table.replaceChildren(createElement("tr", "", ...headings), ...tableRows);
 }
 
-/** Returns the runs of consecutive samples. */
+/** Returns the runs of consecutive samples, without the single one that a replaced scheduler takes after a pause. */
 function splitHistory(history) {
   const runs = [];
   history.forEach((entry, index) => {
@@ -77,7 +77,7 @@ function splitHistory(history) {
     }
     runs.at(-1).push(entry);
   });
-  return runs;
+  return runs.filter((run, index) => run.length > 1 || index === 0 || index === runs.length - 1);
 }
 
 /** Draws step areas, and marks the gaps, which would otherwise read as 0. Each series is [class name, key of a history entry]. */
@@ -151,7 +151,7 @@ function renderNodes(nodes) {
   renderTable("nodes", [
     ["Node", "name", (node) => node.name],
     ["", "plot", (node) => node.isSilent ? "" : createBar(node.backlogFraction, 1, node.backlogFraction >= BACKLOG_WARNING_FRACTION)],
-    ["Nearest bound", "number", (node) => node.isSilent ? "silent" : `${formatPercent(node.backlogFraction)} of ${node.boundName} bound`],
+    ["Nearest limit", "number", (node) => node.isSilent ? "silent" : `${formatPercent(node.backlogFraction)} of ${node.boundName}`],
     ["Rows", "number", (node) => node.isSilent ? "unknown" : formatNumber(node.backlogRowCount)],
   ], nodes);
 }
