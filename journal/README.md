@@ -41,6 +41,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [Retries of store requests](store-retries.md)
 - [A takeover reserve that follows the load](takeover-reserve.md)
 - [One rule for backlog shares](backlog-shares.md)
+- [One revocable room in place of credit and overcommit](revocable-credit.md)
 - [A short lease for busy nodes, and a takeover without the replay's wait](short-lease.md)
 - [Moving a busy shard without stopping its queries](shard-handover.md)
 

@@ -13,6 +13,8 @@
 **Cost:** Such a write is refused for the time of one flush and one merge.
 
 **Open:** A tenant with at most a 16th of the limit, or with a merge in the last 5 s, still takes the node past the limit with one write of more than half of it (`BacklogTest.keepsReserveAgainstFirstWriteOfTenant`). That test is an expected failure.
+It stays one because two promises conflict. With the pool down, a write that exceeds the free part of the limit either uses the reserve or is refused until the pool returns, and the manual accepts it. Waiting for the other tenants'
+merges would let a paused tenant stop this one, and waiting for a limited time changes nothing while the pool is down. Such a write [no longer stops other tenants](takeover-stops-idle-tenant.md).
 
 **File metadata:** Its limit had no reserve, so the loss of one member could leave shards unloaded. In a group of several it is now 0.6 of the former limit, which is half of what a takeover may load (`BacklogTest.loadsKeysOfMemberAtItsMetadataLimit`). A plain half would refuse more existing tenants, whose metadata no merge frees.
 

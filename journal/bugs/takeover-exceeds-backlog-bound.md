@@ -15,5 +15,7 @@
 **Measured:** Three nodes with a bound of 100,000 rows, three tenants of one shard, the pool down, and the busiest node killed at the bound. The peak was 188,284 rows before, and 94,009 after.
 
 **Open:** The reserve covers one member with the same bound. It does not cover a second loss before the pool has merged the backlog, which would take a limit of the bound divided by the group's size.
+No rule of admission can close either case. Two members may each hold half of the bound beside a third, and a lone node all of its own; the manual promises both. With the pool down those rows exist, and a survivor
+either holds them or does not serve them. It does the former up to 1.2 times the byte bound.
 
 **Test:** `TakeoverBacklogTest`, which fails without the reserve. `BalancingTest.staysWithinItsBoundAfterTakeover`, in which a node with a bound of 250 rows inherits 800, stays an expected failure.

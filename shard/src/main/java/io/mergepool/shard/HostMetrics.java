@@ -76,6 +76,7 @@ public final class HostMetrics {
                 "node.jobs", NodeStatus::getJobsCount,
                 "quarantined.jobs", HostMetrics::countQuarantinedJobs,
                 "lease.valid", _ -> isLeaseValid.getAsBoolean() ? 1 : 0);
+        registerGauge("backlog.unfetched.rows", () -> status.get().getMaxUnfetchedRowCount());
         registerGauge("admission.limit.rows", () -> status.get().getAdmissionLimitRowCount());
         registerGauge("admission.limit.bytes", () -> status.get().getAdmissionLimitBytes());
         registerGauge("admission.limit.files", () -> status.get().getAdmissionLimitFileCount());

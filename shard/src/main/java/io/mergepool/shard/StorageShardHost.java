@@ -78,7 +78,7 @@ public final class StorageShardHost implements ShardHost {
         shards = new ShardSet(context);
         this.bulkCommits = new BulkCommits(context, this::callAsync, shards.log);
 
-        status = createStatus();
+        status = createStatus(shards.log.hasSilentLeader(STATUS_FETCH_TIMEOUT));
         context.metrics.registerGauges(this::getStatus, this::isLeaseRenewed);
         var _ = context.termination.thenAccept(isFenced -> {
             shards.lease.getLease().abandon();
@@ -153,7 +153,7 @@ public final class StorageShardHost implements ShardHost {
 
     private void handleTick() {
         shards.handleTick();
-        status = createStatus();
+        status = createStatus(shards.log.hasSilentLeader(STATUS_FETCH_TIMEOUT));
         context.scheduleTask(context.configuration.tickInterval(), this::handleTick);
     }
 
@@ -486,15 +486,15 @@ public final class StorageShardHost implements ShardHost {
 
     @Override
     public void setTakeoverReserve(TakeoverReserve reserve) {
-        context.executeOnLoop(() -> shards.backlog.setTakeoverReserve(reserve));
+        context.executeOnLoop(() -> {
+            shards.backlog.setTakeoverReserve(reserve);
+            shards.log.reportRooms();
+        });
     }
 
     @Override
     public CompletableFuture<NodeStatus> readStatus() {
-        return callAfterFetch(isFetched -> createStatus().toBuilder()
-                .setIsBacklogStale(!isFetched)
-                .setMaxUnfetchedRowCount(isFetched ? 0 : shards.log.computeMaxUnfetchedRowCount())
-                .build());
+        return callAfterFetch(isFetched -> createStatus(!isFetched));
     }
 
     @Override
@@ -522,13 +522,15 @@ public final class StorageShardHost implements ShardHost {
         return status;
     }
 
-    private NodeStatus createStatus() {
+    private NodeStatus createStatus(boolean isBacklogStale) {
         HostMetrics metrics = context.metrics;
         NodeStatus.Builder result = NodeStatus.newBuilder()
                 .setNodeName(context.configuration.nodeName())
                 .setGroupName(context.configuration.groupName())
                 .setAddress(context.configuration.address())
                 .setNodeId(getNodeId())
+                .setIsBacklogStale(isBacklogStale)
+                .setMaxUnfetchedRowCount(isBacklogStale ? shards.log.computeMaxUnfetchedRowCount() : 0)
                 .setAcknowledgedRowCount((long) metrics.acknowledgedRows.count())
                 .setRefusedWriteCount((long) metrics.refusedWrites.count())
                 .setInstalledJobCount((long) metrics.installedJobs.count())

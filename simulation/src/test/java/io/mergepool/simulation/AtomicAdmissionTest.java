@@ -112,7 +112,7 @@ class AtomicAdmissionTest {
         };
 
         // The first exceeds the shard's credit, and the second overtakes it.
-        CompletableFuture<CommitOutcome> large = first.host.commitRecord(0, createStatement.apply(900), _ -> {});
+        CompletableFuture<CommitOutcome> large = first.host.commitRecord(0, createStatement.apply(950), _ -> {});
         CompletableFuture<CommitOutcome> small = first.host.commitRecord(0, createStatement.apply(1), _ -> {});
 
         simulator.waitForResult(small);
@@ -132,7 +132,7 @@ class AtomicAdmissionTest {
         assertRowCounts(901, 901);
     }
 
-    @DetectsRemoval(SafetyRule.GRANT_IS_RESERVED_IN_BACKLOG)
+    @DetectsRemoval(SafetyRule.GRANT_WAITS_FOR_LOWER_ROOM)
     void concurrentGrantsStayWithinBound() {
         List<CompletableFuture<CommitOutcome>> commits =
                 Stream.generate(() -> commitRows(1, 400)).limit(5).toList();

@@ -16,6 +16,8 @@ final class InstallStepTest {
 
     @Test
     void attributesEachWaitToItsStep() {
+        // The default delays a tenth of the tasks by up to 1.5 s, for which the range of the total has no margin.
+        script.owner.backgroundDelay = () -> Duration.ofMillis(10);
         script.upsertRows(1, LongStream.range(0, 2500).toArray());
         script.requestCompaction(false);
         String jobId = script.waitForJob(JobStatus.State.QUEUED).getJob().getJobId();

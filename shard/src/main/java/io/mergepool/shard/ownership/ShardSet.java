@@ -23,6 +23,7 @@ import io.mergepool.shard.wal.Version1LogRecovery;
 import io.mergepool.shard.write.Backlog;
 import io.mergepool.shard.write.FlushPolicy;
 import io.mergepool.shard.write.FlushSchedule;
+import io.mergepool.shard.write.NodeCredit;
 import io.mergepool.shard.write.ShardBacklog;
 import io.mergepool.shard.write.ShardFlusher;
 import io.mergepool.storage.ShardRead;
@@ -93,13 +94,13 @@ public final class ShardSet {
         membership = new GroupLeases(context, lease.getLease());
         senderFence = new SenderFence(context, membership);
         leaseStamper = new LeaseStamper(context, lease.getLease());
-        log = new GroupLog(context, membership::getLiveNodes, senderFence, leaseStamper);
         backlog = new Backlog(
                 context.environment.random(),
                 context.configuration.backlogBound(),
                 context.environment.memory().getHeapCapacityBytes(),
                 context.environment.meterRegistry(),
                 context.loop::getNanoTime);
+        log = new GroupLog(context, membership::getLiveNodes, senderFence, leaseStamper, new NodeCredit(backlog));
         flushPolicy = new FlushPolicy(backlog, () -> Lists.transform(orderedShards, OwnedShard::getFlusher));
         collectors = new ShardCollectors(context, membership);
         snapshotTracker = new SnapshotTracker(context.environment.memory());

@@ -67,7 +67,7 @@ final class CommitAdmission implements StatementAdmission.Calls {
         this.pipeline = pipeline;
         this.index = index;
         this.catalog = catalog;
-        this.credits = new CreditPolicy(term, shards);
+        this.credits = new CreditPolicy(term, shards, pipeline);
         // A tenant's waiting records thus leave room in its share of the budget for those that need not wait.
         InboundRecords records = term.memory.records;
         this.waitingCommits = new WaitingCommits(
@@ -101,7 +101,7 @@ final class CommitAdmission implements StatementAdmission.Calls {
 
     /** Logs {@code records}, which have passed {@link #checkRecord} in this task, with their {@code rows}, or else logs nothing. */
     boolean tryLogRows(List<PendingCommit> records, PendingCommit rows) {
-        CreditPolicy.Claim claim = credits.startClaim();
+        CreditPolicy.Claim claim = credits.startClaim(rows.record.getTenantName());
         boolean isAdmitted = checkRecord(rows)
                 && checkBatches(rows, claim)
                 && rows.blockedBatches.isEmpty()
@@ -170,7 +170,7 @@ final class CommitAdmission implements StatementAdmission.Calls {
 
     /** Logs {@code commit}, refuses it or leaves it waiting. Every check is made in the task that logs it. */
     private void tryCommit(PendingCommit commit) {
-        CreditPolicy.Claim claim = credits.startClaim();
+        CreditPolicy.Claim claim = credits.startClaim(commit.record.getTenantName());
         if (!checkRecord(commit) || !checkBatches(commit, claim)) {
             return;
         }
@@ -366,7 +366,7 @@ final class CommitAdmission implements StatementAdmission.Calls {
                 commit.findSnapshot(batch).ifPresent(builder::setSnapshot);
             }
             LogEntry entry = builder.setHasGrant(batch.hasGrant()).build();
-            claim.recordLoggedBatch(shard, batch.rows);
+            claim.recordLoggedBatch(shard, batch.rows, batch.hasGrant());
             shard.recordEntry(entry, pipeline.getOpenSlot());
             pipeline.addEntry(shard.id, entry);
         }
@@ -414,6 +414,7 @@ final class CommitAdmission implements StatementAdmission.Calls {
         if (ownerId.isEmpty()) {
             return;
         }
+        credits.handleFetch(fetch, response);
         demands.beginFetch(ownerId);
         boolean hasRetry = false;
         for (DemandAnswer answer : fetch.getAnswersList()) {
@@ -428,8 +429,8 @@ final class CommitAdmission implements StatementAdmission.Calls {
             }
         }
         for (FetchPosition position : fetch.getPositionsList()) {
-            hasRetry |= position.hasVolumeLimit()
-                    && retries.signalCondition(new WaitCondition.ShardChange(position.getShard()));
+            hasRetry |=
+                    position.hasRoom() && retries.signalCondition(new WaitCondition.ShardChange(position.getShard()));
         }
         if (hasRetry) {
             retries.runRetries();

@@ -4,6 +4,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.DemandAnswer;
 import io.mergepool.protocol.HeadroomDemand;
 import io.mergepool.protocol.LogFetch;
@@ -11,18 +12,24 @@ import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.ShardDemand;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.bulk.BulkPreparer;
+import io.mergepool.shard.write.NodeCredit;
 import io.mergepool.shard.write.ShardHeadroom;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An owner's answers to the demands of one stream's leader. A grant stays reserved in the backlog until the leader no longer lists
  * its demand and the shard has received all that was committed by then. So no lost message or change of leader leaks one.
+ *
+ * <p>Rows are reserved at once, which lowers the rooms of the next report. They are judged again and granted when the leader has
+ * answered that report, because only then are the rows known that it has logged under the former rooms.
  */
 final class DemandResponder {
     private static final class Reservation {
@@ -33,7 +40,13 @@ final class DemandResponder {
         /** The rows are in a lower slot if they were logged at all. */
         long endSlot = Long.MAX_VALUE;
 
-        Reservation(ShardLog shard, ShardHeadroom headroom, ShardDemand demand) {
+        final long lastReportNumber;
+        /** Whether the rows wait for their second judgement. */
+        boolean isPending;
+
+        Reservation(ShardLog shard, ShardHeadroom headroom, ShardDemand demand, long lastReportNumber) {
+            this.lastReportNumber = lastReportNumber;
+            this.isPending = !demand.hasBulk() && SafetyRule.GRANT_WAITS_FOR_LOWER_ROOM.isEnforced();
             this.shard = shard;
             this.headroom = headroom;
             this.demand = demand;
@@ -50,13 +63,18 @@ final class DemandResponder {
     }
 
     private final Function<ShardId, @Nullable ShardLog> findShard;
+    private final NodeCredit.StreamCredit credit;
+    private final Runnable reportRequester;
 
     private final ListMultimap<Long, Reservation> reservationsByDemandId =
             MultimapBuilder.linkedHashKeys().arrayListValues().build();
     private final List<DemandAnswer> unsentAnswers = new ArrayList<>();
 
-    DemandResponder(Function<ShardId, @Nullable ShardLog> findShard) {
+    DemandResponder(
+            Function<ShardId, @Nullable ShardLog> findShard, NodeCredit.StreamCredit credit, Runnable reportRequester) {
         this.findShard = findShard;
+        this.credit = credit;
+        this.reportRequester = reportRequester;
     }
 
     /** Ends the reservations of {@code shard}, whose attachment has ended. */
@@ -75,6 +93,11 @@ final class DemandResponder {
                 .sum();
     }
 
+    boolean hasPendingGrant() {
+        return !reservationsByDemandId.isEmpty()
+                && reservationsByDemandId.values().stream().anyMatch(reservation -> reservation.isPending);
+    }
+
     boolean hasAnswers() {
         return !unsentAnswers.isEmpty();
     }
@@ -91,20 +114,37 @@ final class DemandResponder {
      * @param fetchRequester gets each shard that must receive more before a demand is answered
      */
     void handleResponse(LogResponse response, Consumer<ShardLog> fetchRequester) {
-        if (!reservationsByDemandId.isEmpty()) {
-            releaseReservations(response);
+        releaseReservations(response);
+        response.getDemandsList().forEach(demand -> answerDemand(demand, response, false, fetchRequester));
+    }
+
+    /**
+     * Like {@link #handleResponse}, for the answer to a report.
+     *
+     * @param unreceivedRows what the leader has logged without a grant, beyond the sections of {@code response}
+     */
+    void handleReportResponse(
+            LogResponse response, List<ShardHeadroom.Grant> unreceivedRows, Consumer<ShardLog> fetchRequester) {
+        credit.confirmReport(unreceivedRows, !response.getHasHigherStoredRoom());
+        releaseReservations(response);
+        if (response.getDemandsCount() > 0) {
+            unreceivedRows.forEach(ShardHeadroom.Grant::addRows);
+            response.getDemandsList().forEach(demand -> answerDemand(demand, response, true, fetchRequester));
+            unreceivedRows.forEach(ShardHeadroom.Grant::releaseRows);
         }
-        response.getDemandsList()
-                .forEach(demand -> answerDemand(demand, response.getCommittedEndSlot(), fetchRequester));
     }
 
     private void releaseReservations(LogResponse response) {
+        if (reservationsByDemandId.isEmpty()) {
+            return;
+        }
         Set<Long> listedIds = new HashSet<>(Lists.transform(response.getDemandsList(), HeadroomDemand::getDemandId));
         reservationsByDemandId.entries().removeIf(entry -> {
             Reservation reservation = entry.getValue();
             ShardLog shard = reservation.shard;
             if (!listedIds.contains(entry.getKey())) {
-                reservation.endSlot = Math.min(reservation.endSlot, response.getCommittedEndSlot());
+                reservation.endSlot =
+                        reservation.isPending ? 0 : Math.min(reservation.endSlot, response.getCommittedEndSlot());
             }
             if (shard.getNextSlot() < reservation.endSlot) {
                 return false;
@@ -114,11 +154,13 @@ final class DemandResponder {
         });
     }
 
-    private void answerDemand(HeadroomDemand demand, long committedEndSlot, Consumer<ShardLog> fetchRequester) {
+    private void answerDemand(
+            HeadroomDemand demand, LogResponse response, boolean isReportResponse, Consumer<ShardLog> fetchRequester) {
+        List<Reservation> reservations = reservationsByDemandId.get(demand.getDemandId());
         if (demand.getShardsCount() == 0) {
+            removeReservations(reservations, listPendingReservations(reservations));
             return;
         }
-        List<Reservation> reservations = reservationsByDemandId.get(demand.getDemandId());
         Set<ShardDemand> earlierGrants =
                 new HashSet<>(Lists.transform(reservations, reservation -> reservation.demand));
         DemandAnswer.Builder answer = DemandAnswer.newBuilder().setDemandId(demand.getDemandId());
@@ -139,15 +181,18 @@ final class DemandResponder {
                 if (shardDemand.hasBulk()) {
                     preparers.add(headroom.getBulkPreparer());
                 }
-                if (shard.getNextSlot() < committedEndSlot && !isBeingPrepared) {
+                boolean isReserved = earlierGrants.contains(shardDemand);
+                if (shard.getNextSlot() < response.getCommittedEndSlot()
+                        && !isBeingPrepared
+                        && (shardDemand.hasBulk() || !isReserved)) {
                     // The shard's backlog, and the flush of a preparation, would lack the rows that it has yet to
                     // receive.
                     hasAllRows = false;
                     fetchRequester.accept(shard);
                 }
                 answer.addGrants(shardDemand);
-                if (!earlierGrants.contains(shardDemand)) {
-                    requested.add(new Reservation(shard, headroom, shardDemand));
+                if (!isReserved) {
+                    requested.add(new Reservation(shard, headroom, shardDemand, credit.getLastReportNumber()));
                 }
             }
         }
@@ -161,11 +206,51 @@ final class DemandResponder {
             answerBulkDemand(preparers, answer);
             return;
         }
-        ShardHeadroom.reserveRows(Lists.transform(requested, reservation -> reservation.grant))
-                .ifPresentOrElse(
-                        error -> answer.clearGrants().setRefusal(CommitMessages.createRefusal(error)),
-                        () -> reservations.addAll(requested));
-        unsentAnswers.add(answer.build());
+        answerRowDemand(reservations, requested, isReportResponse, answer);
+    }
+
+    /** @param reservations the demand's, to which it adds {@code requested} unless it refuses the demand */
+    private void answerRowDemand(
+            List<Reservation> reservations,
+            List<Reservation> requested,
+            boolean isReportResponse,
+            DemandAnswer.Builder answer) {
+        List<Reservation> judged = listPendingReservations(reservations);
+        if (requested.isEmpty() && !judged.isEmpty() && !isReportResponse) {
+            return;
+        }
+        removeReservations(reservations, judged);
+        judged.addAll(requested);
+        List<ShardHeadroom.Grant> grants = Lists.transform(judged, reservation -> reservation.grant);
+        Optional<MergepoolException> refusal = ShardHeadroom.reserveRows(grants);
+        if (refusal.isPresent()) {
+            unsentAnswers.add(answer.clearGrants()
+                    .setRefusal(CommitMessages.createRefusal(refusal.get()))
+                    .build());
+            return;
+        }
+        reservations.addAll(judged);
+        if (requested.stream().anyMatch(reservation -> reservation.isPending)) {
+            reportRequester.run();
+        } else if (judged.isEmpty()
+                || credit.fitsBesideOtherStreams(grants, judged.getLast().lastReportNumber)
+                || SafetyRule.GRANT_FITS_BESIDE_OTHER_STREAMS.isRemoved()) {
+            judged.forEach(reservation -> reservation.isPending = false);
+            unsentAnswers.add(answer.build());
+        }
+    }
+
+    private static List<Reservation> listPendingReservations(List<Reservation> reservations) {
+        return reservations.stream()
+                .filter(reservation -> reservation.isPending)
+                .collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    private static void removeReservations(List<Reservation> reservations, List<Reservation> removed) {
+        if (!removed.isEmpty()) {
+            removed.forEach(Reservation::release);
+            reservations.removeAll(new HashSet<>(removed));
+        }
     }
 
     private void answerBulkDemand(List<BulkPreparer> preparers, DemandAnswer.Builder answer) {

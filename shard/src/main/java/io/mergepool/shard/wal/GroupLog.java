@@ -16,6 +16,7 @@ import io.mergepool.shard.catalog.TenantCatalogs;
 import io.mergepool.shard.ownership.LeaseStamper;
 import io.mergepool.shard.ownership.NodeMember;
 import io.mergepool.shard.ownership.SenderFence;
+import io.mergepool.shard.write.NodeCredit;
 import io.mergepool.shard.write.ShardHeadroom;
 import io.mergepool.store.StoredMessages;
 import java.time.Duration;
@@ -35,12 +36,6 @@ public final class GroupLog implements TenantCatalogs {
     public static final int MAX_STREAM_COUNT = 16;
 
     private static final int FIRST_VERSION_WITH_CATALOGS = 4;
-
-    // The parts of a tenant's credit that are divided evenly among the node's shards, and by their recent rows. The
-    // rest is left for grants and statements.
-    private static final double EVEN_CREDIT_FRACTION = 0.3;
-    private static final double WEIGHTED_CREDIT_FRACTION = 0.5;
-    private static final double RECENT_ROWS_DECAY_PER_TICK = 0.8;
 
     private static final int TICK_DELAY_SAMPLE_COUNT = 20;
 
@@ -78,6 +73,7 @@ public final class GroupLog implements TenantCatalogs {
     };
 
     private final HostContext context;
+    private final NodeCredit credit;
     private final StreamLeaders leaders;
     private final OwnerUploadMonitor uploadMonitor;
     private final PriorityRenewals priorityRenewals;
@@ -90,8 +86,10 @@ public final class GroupLog implements TenantCatalogs {
             HostContext context,
             Supplier<List<NodeMember>> members,
             SenderFence senderFence,
-            LeaseStamper leaseStamper) {
+            LeaseStamper leaseStamper,
+            NodeCredit credit) {
         this.context = context;
+        this.credit = credit;
         this.leaders = new StreamLeaders(
                 context,
                 members,
@@ -130,6 +128,7 @@ public final class GroupLog implements TenantCatalogs {
                         context,
                         leaders,
                         streamIndex,
+                        credit.createStreamCredit(),
                         () -> catalogListeners.forEach(listener -> listener.accept(streamIndex))));
     }
 
@@ -308,21 +307,21 @@ public final class GroupLog implements TenantCatalogs {
                 .sum();
     }
 
+    /** Replaces the rooms that the leaders hold, without waiting for the next periodic fetch. */
+    public void reportRooms() {
+        followersByStream.values().forEach(StreamFollower::reportRooms);
+    }
+
+    /** Returns whether a stream with a shard of this node has answered no fetch for {@code duration}. */
+    public boolean hasSilentLeader(Duration duration) {
+        return followersByStream.values().stream().anyMatch(follower -> follower.isLeaderSilent(duration));
+    }
+
     public CompletableFuture<Void> resignStreams() {
         return context.continueOnLoop(leaders.resignStreams());
     }
 
     public void tickPeriodically() {
-        List<ShardLog> shards = followersByStream.values().stream()
-                .flatMap(follower -> follower.getShards().stream())
-                .toList();
-        double recentRowCount =
-                1 + shards.stream().mapToDouble(shard -> shard.recentRowCount).sum();
-        for (ShardLog shard : shards) {
-            shard.creditFraction = EVEN_CREDIT_FRACTION / shards.size()
-                    + WEIGHTED_CREDIT_FRACTION * shard.recentRowCount / recentRowCount;
-            shard.recentRowCount *= RECENT_ROWS_DECAY_PER_TICK;
-        }
         followersByStream.values().forEach(follower -> follower.handleTick(tickDelayMicros));
         uploadMonitor.handleTick();
         Duration interval = context.configuration.log().getTickInterval();

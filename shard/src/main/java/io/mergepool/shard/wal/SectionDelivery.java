@@ -183,10 +183,6 @@ final class SectionDelivery {
         shard.sections.discardSections(Math.min(shard.neededSlot, position.getNextSlot()));
         shard.sections.discardHeaders(
                 Math.max(position.getNextSlot(), Math.min(position.getMissingEndSlot(), committedEndSlot)));
-        if (position.hasVolumeLimit()) {
-            shard.updateCredit(position.getVolumeLimit(), position.getRoom());
-            shard.lastCreditNanos = shard.lastFetchNanos;
-        }
     }
 
     /** Returns the size of the sections that it added. */

@@ -92,12 +92,11 @@ public final class ShardLog {
     private boolean isDetached;
     private Runnable unattachedFetchHandler = () -> {};
 
-    // GroupLog divides the node's credit by these.
-    double recentRowCount;
-    double creditFraction;
+    // The rows without a grant that have arrived since the last report of the room.
+    private long creditedRowCount;
+    private long creditedBytes;
 
     final String tenantName;
-    final IssuedCredit issuedCredit = new IssuedCredit();
 
     ShardLog(
             HostContext context,
@@ -143,8 +142,14 @@ public final class ShardLog {
         return nextSlot;
     }
 
-    long getUnusedCreditRowCount() {
-        return issuedCredit.getUnusedRowCount(receivedVolume.getRowCount());
+    /** Returns the part of {@code overcommit}, from the answer to the last report, that has not arrived with that answer. */
+    Optional<ShardHeadroom.Grant> findUnreceivedRows(LogVolume overcommit) {
+        return findHeadroom()
+                .filter(_ -> overcommit.getRowCount() > creditedRowCount)
+                .map(headroom -> headroom.createGrant(LogVolume.newBuilder()
+                        .setRowCount(overcommit.getRowCount() - creditedRowCount)
+                        .setExpandedBytes(Math.max(0, overcommit.getExpandedBytes() - creditedBytes))
+                        .build()));
     }
 
     Optional<ShardHeadroom> findHeadroom() {
@@ -404,13 +409,10 @@ public final class ShardLog {
         continuity.addToPosition(position);
         if (includesCredit) {
             findHeadroom()
-                    .map(headroom -> headroom.computeCredit(creditFraction))
-                    .ifPresent(credit -> position.setRoom(credit.room())
-                            .getVolumeLimitBuilder()
-                            .setRowCount(receivedVolume.getRowCount()
-                                    + credit.volume().getRowCount())
-                            .setExpandedBytes(receivedVolume.getExpandedBytes()
-                                    + credit.volume().getExpandedBytes()));
+                    .ifPresent(
+                            headroom -> headroom.addRoom(follower.credit, position.setReceivedVolume(receivedVolume)));
+            creditedRowCount = 0;
+            creditedBytes = 0;
         }
         return position.build();
     }
@@ -478,7 +480,10 @@ public final class ShardLog {
                 }
                 if (!isControlEntry(entry)) {
                     batches.add(entry);
-                    recentRowCount += entry.getRowCount();
+                }
+                if (!entry.getHasGrant()) {
+                    creditedRowCount += entry.getRowCount();
+                    creditedBytes += entry.getExpandedBytes();
                 }
             }
             if (!batches.isEmpty()) {

@@ -327,7 +327,7 @@ final class SlotPipeline {
         if (openSlot.isEmpty()
                 && sentSlots.isEmpty()
                 && term.findRefusal().isEmpty()
-                && shards.values().stream().anyMatch(shard -> shard.hasUnloggedCredit)) {
+                && shards.values().stream().anyMatch(shard -> shard.room.hasUnloggedCredit)) {
             hasUntrimmableEntries = true;
             sealSlot(isCheckpointDue());
             advanceSlots();
@@ -488,9 +488,9 @@ final class SlotPipeline {
 
     private void addCredits(LogSlot.Builder content) {
         for (StreamShard shard : shards.values()) {
-            if (shard.hasUnloggedCredit) {
-                shard.hasUnloggedCredit = false;
-                content.addCredits(shard.createCredit().setShard(shard.id));
+            if (shard.room.hasUnloggedCredit) {
+                shard.room.hasUnloggedCredit = false;
+                content.addCredits(shard.room.createCredit().setShard(shard.id));
             }
         }
     }

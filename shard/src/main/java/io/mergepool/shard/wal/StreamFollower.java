@@ -13,9 +13,13 @@ import io.mergepool.protocol.LogFetch;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.LogSection;
+import io.mergepool.protocol.PositionOvercommit;
 import io.mergepool.protocol.PositionReport;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.HostContext;
+import io.mergepool.shard.write.NodeCredit;
+import io.mergepool.shard.write.ShardHeadroom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -27,6 +31,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /**
  * Fetches one stream's sections for the shards of this node, one request at a time. It fetches for all shards
@@ -40,6 +45,7 @@ final class StreamFollower {
     final LeaderConnection connection;
     final CommitPositionReader positionReader;
     final CatalogReplica catalog;
+    final NodeCredit.StreamCredit credit;
 
     private final HostContext context;
     private final LogConfiguration configuration;
@@ -52,7 +58,7 @@ final class StreamFollower {
     private final FetchOrder fetchOrder = new FetchOrder();
     private final Map<ShardId, ShardLog> shardsById = new HashMap<>();
     private final ForwardedSectionCache forwardedSections;
-    private final DemandResponder demands = new DemandResponder(shardsById::get);
+    private final DemandResponder demands;
     /** Whether the next fetch starts even without a shard to fetch for. */
     private boolean isDemandFetchDue;
 
@@ -60,14 +66,22 @@ final class StreamFollower {
     private boolean hasDeferredFullFetch;
     private boolean isFullFetchScheduled;
     private boolean isFetching;
+    private long lastResponseNanos;
     private long committedEndSlot;
     private long leaderStoredBytes;
     private long byteOffset;
     private long tickDelayMicros;
     private String storeRefusal = "";
 
-    StreamFollower(HostContext context, StreamLeaders leaders, int streamIndex, Runnable catalogListener) {
+    StreamFollower(
+            HostContext context,
+            StreamLeaders leaders,
+            int streamIndex,
+            NodeCredit.StreamCredit credit,
+            Runnable catalogListener) {
         this.context = context;
+        this.credit = credit;
+        this.demands = new DemandResponder(shardsById::get, credit, this::reportRooms);
         this.configuration = context.configuration.log();
         this.connection = new LeaderConnection(context, leaders, streamIndex, this::handleDamage);
         this.forwardedSections = new ForwardedSectionCache(context);
@@ -84,6 +98,8 @@ final class StreamFollower {
     void addShard(ShardLog shard) {
         if (shards.isEmpty()) {
             storeRefusal = "";
+            lastResponseNanos = context.loop.getNanoTime();
+            credit.setActive(true);
             connection.findLeader(true);
         }
         shards.add(shard);
@@ -97,6 +113,7 @@ final class StreamFollower {
         shards.remove(shard);
         waitingShards.remove(shard);
         laggingShards.remove(shard);
+        credit.setActive(!shards.isEmpty());
     }
 
     Collection<ShardLog> getShards() {
@@ -112,14 +129,13 @@ final class StreamFollower {
                 .build();
     }
 
-    /** Returns how many rows the leader may acknowledge before the next fetch. The shards of silent owners share one room. */
+    /** Returns how many rows the leader may acknowledge before the next fetch. */
     long computeMaxUnfetchedRowCount() {
-        return shards.stream().mapToLong(ShardLog::getUnusedCreditRowCount).sum()
-                + shards.stream()
-                        .mapToLong(shard -> shard.issuedCredit.getRoomRowCount())
-                        .max()
-                        .orElse(0)
-                + demands.sumReservedRows();
+        return credit.getOutstandingRowCount() + demands.sumReservedRows();
+    }
+
+    boolean isLeaderSilent(Duration duration) {
+        return !shards.isEmpty() && context.hasElapsed(lastResponseNanos, duration);
     }
 
     long getByteOffset() {
@@ -186,6 +202,13 @@ final class StreamFollower {
         startFetch();
     }
 
+    /** Makes the next fetch a full one, which reports the rooms. */
+    void reportRooms() {
+        isFullFetchDue = true;
+        hasDeferredFullFetch = true;
+        startFetch();
+    }
+
     void startFetch() {
         if (isFetching) {
             return;
@@ -207,6 +230,9 @@ final class StreamFollower {
                 .setOwnerAddress(context.configuration.address())
                 .setTickDelayMicros(tickDelayMicros);
         demands.moveAnswers(fetch);
+        if (isFull) {
+            credit.beginReport();
+        }
         List<ShardFetch> shardFetches = new ArrayList<>(selectedShards.size());
         for (ShardLog shard : selectedShards) {
             FetchPosition position = forwardedSections.addMissingSlots(shard.createPosition(isFull));
@@ -214,7 +240,6 @@ final class StreamFollower {
             fetch.addPositions(position).setIsForRead(fetch.getIsForRead() || shard.hasWaitingQuery());
             fetch.setIsForStatus(fetch.getIsForStatus() || !reads.isEmpty());
             shardFetches.add(new ShardFetch(shard, position, reads));
-            shard.issuedCredit.recordSentPosition(position);
         }
         if (isFull && !shards.isEmpty()) {
             // A response is filled in the order of the positions, so each shard is first in turn.
@@ -227,14 +252,14 @@ final class StreamFollower {
         CompletableFuture<LogResponse> call =
                 connection.callLeader(LogRequest.newBuilder().setFetch(fetch)).thenCompose(catalog::awaitVersion);
         if (call.isDone()) {
-            finishFetch(shardFetches, call);
+            finishFetch(shardFetches, isFull, call);
         } else {
             Executor executor = hasPositionWait || fetch.getIsForRead() ? context.loop::executeUnordered : context.loop;
-            var _ = call.whenComplete((_, _) -> executor.execute(() -> finishFetch(shardFetches, call)));
+            var _ = call.whenComplete((_, _) -> executor.execute(() -> finishFetch(shardFetches, isFull, call)));
         }
     }
 
-    private void finishFetch(List<ShardFetch> shardFetches, CompletableFuture<LogResponse> call) {
+    private void finishFetch(List<ShardFetch> shardFetches, boolean isFull, CompletableFuture<LogResponse> call) {
         if (context.termination.isDone()) {
             return;
         }
@@ -255,9 +280,29 @@ final class StreamFollower {
         // While the leader cannot deliver a shard's slots, immediate fetches for its demands would never end.
         boolean isComplete =
                 response.getEndSlotsList().stream().allMatch(endSlot -> endSlot >= response.getCommittedEndSlot());
-        demands.handleResponse(response, isComplete ? this::addWaitingShard : _ -> scheduleFullFetch());
+        Consumer<ShardLog> fetchRequester = isComplete ? this::addWaitingShard : _ -> scheduleFullFetch();
+        if (isFull) {
+            demands.handleReportResponse(response, listUnreceivedRows(shardFetches, response), fetchRequester);
+        } else {
+            demands.handleResponse(response, fetchRequester);
+        }
+        if (demands.hasPendingGrant()) {
+            scheduleFullFetch();
+        }
+        lastResponseNanos = context.loop.getNanoTime();
         isFetching = false;
         startFetch();
+    }
+
+    private static List<ShardHeadroom.Grant> listUnreceivedRows(List<ShardFetch> shardFetches, LogResponse response) {
+        List<ShardHeadroom.Grant> rows = new ArrayList<>();
+        for (PositionOvercommit overcommit : response.getOvercommitsList()) {
+            ShardFetch fetch = shardFetches.get(overcommit.getPositionIndex());
+            if (fetch.shard().hasAttachment(fetch.position().getAttachment())) {
+                fetch.shard().findUnreceivedRows(overcommit.getVolume()).ifPresent(rows::add);
+            }
+        }
+        return rows;
     }
 
     private void handleResponse(
@@ -286,7 +331,6 @@ final class StreamFollower {
                 }
                 continue;
             }
-            shard.issuedCredit.recordAnsweredPosition(fetch.position());
             if (!shard.handleSections(sections.get(shard.getId()), endSlot, response.getHistoryId())) {
                 continue;
             }

@@ -278,8 +278,9 @@ final class StreamRecovery {
                                     StreamShard.recordEntry(shards, section.getShard(), entry, section.getSlot()));
                 }
                 slot.getCreditsList()
-                        .forEach(credit ->
-                                requireNonNull(shards.get(credit.getShard())).restoreCredit(credit));
+                        .forEach(credit -> requireNonNull(shards.get(credit.getShard()))
+                                .room
+                                .restoreCredit(credit));
             }
         }
         return shards;

@@ -4,8 +4,6 @@ import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.LogVolume;
 import io.mergepool.protocol.SectionArchive;
-import io.mergepool.protocol.ShardBatch;
-import io.mergepool.protocol.ShardCredit;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StreamShardState;
 import java.util.List;
@@ -18,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class StreamShard {
     private record SlotError(long slot, long attachment, String message) {}
 
-    /** The stored room is below the reported one, so that a small change needs no slot. */
-    private static final double STORED_ROOM_FRACTION = 0.8;
-
     final ShardId id;
     final long generation;
     long attachment;
@@ -32,9 +27,7 @@ final class StreamShard {
     long rowCount;
     long expandedBytes;
     long changeCount;
-    LogVolume room = LogVolume.getDefaultInstance();
-    long overcommitRowCount;
-    long overcommitBytes;
+    final ShardRoom room = new ShardRoom();
     /** The slot of the first table edit after the last entry of an owner. The shard may have yet to join this stream. */
     private OptionalLong firstEditSlot;
 
@@ -48,9 +41,6 @@ final class StreamShard {
 
     // Not stored.
     final SectionBuffer sections = new SectionBuffer();
-    LogVolume volumeLimit = LogVolume.getDefaultInstance();
-    /** Whether the log lacks the current values of room and the overcommit. */
-    boolean hasUnloggedCredit;
 
     /** The highest {@code next_slot} that an owner has sent in this term. */
     long ownerNextSlot;
@@ -100,7 +90,7 @@ final class StreamShard {
                 state.hasTombstoneHoldSlot() ? OptionalLong.of(state.getTombstoneHoldSlot()) : OptionalLong.empty();
         archives = state.getArchivesList();
         archivedEndSlot = state.getArchivedEndSlot();
-        restoreCredit(state.getCredit());
+        room.restoreCredit(state.getCredit());
     }
 
     /** Updates {@code shards} for an entry that is logged in {@code slot}, and returns the entry's shard. */
@@ -156,54 +146,6 @@ final class StreamShard {
     /** Returns whether the shard, if it is in another stream or in none, must replay table edits when it joins this one. */
     boolean hasEditsForNextGeneration() {
         return firstEditSlot.isPresent() && SafetyRule.JOINING_SHARD_REPLAYS_TABLE_EDITS.isEnforced();
-    }
-
-    void restoreCredit(ShardCredit credit) {
-        room = credit.getRoom();
-        overcommitRowCount = SafetyRule.NEW_LEADER_RESTORES_OVERCOMMIT.isEnforced()
-                ? credit.getOvercommit().getRowCount()
-                : 0;
-        overcommitBytes = credit.getOvercommit().getExpandedBytes();
-    }
-
-    ShardCredit.Builder createCredit() {
-        return ShardCredit.newBuilder()
-                .setRoom(room)
-                .setOvercommit(
-                        LogVolume.newBuilder().setRowCount(overcommitRowCount).setExpandedBytes(overcommitBytes));
-    }
-
-    /** Rows that the owner has yet to fetch stay overcommitted, unless {@code limit} covers them. */
-    void updateCredit(LogVolume limit, LogVolume reportedRoom) {
-        long uncoveredRowCount = Math.clamp(rowCount - limit.getRowCount(), 0, overcommitRowCount);
-        long uncoveredBytes = Math.clamp(expandedBytes - limit.getExpandedBytes(), 0, overcommitBytes);
-        if (isOutdated(room.getRowCount(), reportedRoom.getRowCount())
-                || isOutdated(room.getExpandedBytes(), reportedRoom.getExpandedBytes())) {
-            room = LogVolume.newBuilder()
-                    .setRowCount(reduceRoom(reportedRoom.getRowCount()))
-                    .setExpandedBytes(reduceRoom(reportedRoom.getExpandedBytes()))
-                    .build();
-            hasUnloggedCredit = true;
-        }
-        hasUnloggedCredit |= uncoveredRowCount != overcommitRowCount || uncoveredBytes != overcommitBytes;
-        volumeLimit = limit;
-
-        overcommitRowCount = uncoveredRowCount;
-        overcommitBytes = uncoveredBytes;
-    }
-
-    private static long reduceRoom(long reportedAmount) {
-        return (long) (STORED_ROOM_FRACTION * reportedAmount);
-    }
-
-    private static boolean isOutdated(long storedAmount, long reportedAmount) {
-        return storedAmount > reportedAmount || storedAmount < reduceRoom(reduceRoom(reportedAmount));
-    }
-
-    void addOvercommit(ShardBatch batch) {
-        overcommitRowCount += batch.getRowCount();
-        overcommitBytes += batch.getExpandedBytes();
-        hasUnloggedCredit = true;
     }
 
     void recordOwnerPosition(long nextSlot) {
@@ -307,7 +249,7 @@ final class StreamShard {
                 .setManifestNextSlot(manifestNextSlot)
                 .setEndSlot(endSlot)
                 .setVolume(getVolume())
-                .setCredit(createCredit())
+                .setCredit(room.createCredit())
                 .build();
     }
 }

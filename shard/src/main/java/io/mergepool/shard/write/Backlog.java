@@ -126,6 +126,10 @@ public final class Backlog {
         return baseLimit;
     }
 
+    ShareLimit getAdmissionLimit() {
+        return admissionLimit;
+    }
+
     ShardUsage addShard(ShardId shard, TenantUsage tenant) {
         return successors.addShard(shard, tenant);
     }

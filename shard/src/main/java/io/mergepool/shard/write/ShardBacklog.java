@@ -10,8 +10,8 @@ import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.FileKind;
 import io.mergepool.protocol.FileMetadata;
-import io.mergepool.protocol.LogVolume;
 import io.mergepool.protocol.Manifest;
+import io.mergepool.protocol.RowCost;
 import io.mergepool.protocol.ShardBacklogSize;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.compaction.KeyRanges;
@@ -49,6 +49,7 @@ public final class ShardBacklog implements AutoCloseable {
     private final TenantUsage tenant;
     private TableSchema schema;
     private MemtableSize.Estimator estimator;
+    private RowCost rowCost;
     private final MemoryReservation memtableMemory;
     private final MemoryReservation metadataMemory;
     private final KeyMemory keyMemory;
@@ -68,6 +69,9 @@ public final class ShardBacklog implements AutoCloseable {
     private long unflushedRowCount;
     private long unflushedBytes;
     private boolean areFilesLoadable;
+    /** Whether the measured size may lack what the next write allocates for added columns. */
+    private boolean hasUnmeasuredColumns;
+
     private boolean isClosed;
 
     /**
@@ -81,6 +85,7 @@ public final class ShardBacklog implements AutoCloseable {
         this.usage = backlog.addShard(manifest.getShard(), tenant);
         this.schema = TableSchema.fromMessage(manifest.getSchema());
         this.estimator = MemtableSize.createEstimator(schema);
+        this.rowCost = createRowCost(estimator);
         this.keyMemory = new KeyMemory(schema);
         this.memtableMemory =
                 context.environment.memory().createReservation(manifest.getTenantName(), MemoryUse.MEMTABLE);
@@ -209,7 +214,7 @@ public final class ShardBacklog implements AutoCloseable {
         if (!isLoaded) {
             return Optional.of(backlog.createRefusal(tenant, "shard_unloaded", UNLOADED_MESSAGE));
         }
-        return largeRowBytes < MAX_ADMITTED_LARGE_ROW_BYTES
+        return acceptsRows()
                 ? Optional.empty()
                 : Optional.of(backlog.createRefusal(
                         tenant,
@@ -242,30 +247,26 @@ public final class ShardBacklog implements AutoCloseable {
         return backlog.getHeadroomFraction(usage);
     }
 
-    /**
-     * Returns the rows that the tenant may still add, and {@code creditFraction} of them for this shard. Rows and bytes each get half
-     * of the byte bound's rest. The rows' half also covers the first chunk of an empty shard.
-     */
-    ShardHeadroom.Credit computeCredit(double creditFraction) {
-        double fraction = largeRowBytes >= MAX_ADMITTED_LARGE_ROW_BYTES ? 0 : getHeadroomFraction();
-        BacklogSize limit = backlog.getBaseLimit();
-        double heapBytes = fraction * limit.bytes() / 2;
-        long rowBytes = estimator.estimateRowBytes(1, 0);
-        long chunkBytes = estimateFirstChunkBytes(1);
-        double creditRowBytes = Math.max(0, creditFraction * heapBytes - chunkBytes);
-        // All shards of a silent owner share one room. Where no credit covers the chunk, each row may start a chunk.
-        long roomRowCount = (long) Math.min(
-                fraction * limit.rowCount(), heapBytes / (creditRowBytes > 0 ? rowBytes : rowBytes + chunkBytes));
-        long roomBytes = (long) (heapBytes / (estimator.estimateRowBytes(0, 1) + 1));
-        return new ShardHeadroom.Credit(
-                LogVolume.newBuilder()
-                        .setRowCount((long) Math.min(creditFraction * roomRowCount, creditRowBytes / rowBytes))
-                        .setExpandedBytes((long) (creditFraction * roomBytes))
-                        .build(),
-                LogVolume.newBuilder()
-                        .setRowCount(roomRowCount)
-                        .setExpandedBytes(roomBytes)
-                        .build());
+    SuccessorBacklogs.ShardUsage getUsage() {
+        return usage;
+    }
+
+    /** Returns false if the shard refuses every write, whatever its tenant's share. */
+    boolean acceptsRows() {
+        return isLoaded && largeRowBytes < MAX_ADMITTED_LARGE_ROW_BYTES;
+    }
+
+    /** Returns the terms of {@link #estimateWriteSize}, for a leader. */
+    RowCost getRowCost() {
+        return rowCost;
+    }
+
+    private static RowCost createRowCost(MemtableSize.Estimator estimator) {
+        return RowCost.newBuilder()
+                .setRowBytes(estimator.rowBytes())
+                .setExtraCopyCount(estimator.copyCount())
+                .setChunkBytes(estimator.chunkBytes())
+                .build();
     }
 
     /** Returns whether rows that a new owner replays from the log fit in memory. */
@@ -299,6 +300,9 @@ public final class ShardBacklog implements AutoCloseable {
         if (newSchema.columns().size() > schema.columns().size()) {
             schema = newSchema;
             estimator = MemtableSize.createEstimator(newSchema);
+            rowCost = createRowCost(estimator);
+            hasUnmeasuredColumns = true;
+            backlog.recordUnjudgedBacklog();
         }
     }
 
@@ -331,6 +335,10 @@ public final class ShardBacklog implements AutoCloseable {
         metadataMemory.setBytes(SHARD_BYTES + fileMetadataBytes + otherMetadataBytes);
         this.fileMetadataBytes = fileMetadataBytes;
         measuredSize = size;
+        if (hasUnmeasuredColumns) {
+            hasUnmeasuredColumns = false;
+            backlog.recordUnjudgedBacklog();
+        }
         updateSize();
     }
 

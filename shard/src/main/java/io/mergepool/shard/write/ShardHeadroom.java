@@ -3,6 +3,7 @@ package io.mergepool.shard.write;
 import com.google.common.collect.Lists;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.protocol.FetchPosition;
 import io.mergepool.protocol.LogVolume;
 import io.mergepool.shard.HostContext;
 import io.mergepool.shard.bulk.BulkPreparer;
@@ -14,12 +15,6 @@ import java.util.Optional;
 public final class ShardHeadroom {
     private final HostContext context;
     private final OwnedShard shard;
-
-    /**
-     * @param volume what a leader may add to the shard without a grant
-     * @param room what it may add to all shards of a silent owner
-     */
-    public record Credit(LogVolume volume, LogVolume room) {}
 
     /** The rows of one record in this shard. Their size is estimated once, so their release equals their reservation. */
     public final class Grant {
@@ -35,7 +30,20 @@ public final class ShardHeadroom {
             return ShardHeadroom.this;
         }
 
-        /** Call it once, after {@link #reserveRows} has succeeded. */
+        BacklogSize getSize() {
+            return size;
+        }
+
+        SuccessorBacklogs.ShardUsage getUsage() {
+            return shard.getBacklog().getUsage();
+        }
+
+        /** Reserves the rows without a judgement. */
+        public void addRows() {
+            shard.getBacklog().addReservedSize(size);
+        }
+
+        /** Call it once, after {@link #addRows} or after {@link #reserveRows} has succeeded. */
         public void releaseRows() {
             shard.getBacklog().addReservedSize(BacklogSize.ZERO.subtractSize(size));
         }
@@ -46,11 +54,15 @@ public final class ShardHeadroom {
         this.shard = shard;
     }
 
-    /** @param creditFraction this shard's part of what its tenant may add to the node's backlog */
-    public Credit computeCredit(double creditFraction) {
-        return shard.getApplier().isBehind()
-                ? new Credit(LogVolume.getDefaultInstance(), LogVolume.getDefaultInstance())
-                : shard.getBacklog().computeCredit(creditFraction);
+    /** Adds the shard's room to {@code position}, which is a part of the current report of {@code credit}. */
+    public void addRoom(NodeCredit.StreamCredit credit, FetchPosition.Builder position) {
+        ShardBacklog backlog = shard.getBacklog();
+        BacklogSize room = shard.getApplier().isBehind() || !backlog.acceptsRows()
+                ? BacklogSize.ZERO
+                : credit.computeRoom(backlog.getUsage());
+        position.setRoom(LogVolume.newBuilder().setRowCount(room.rowCount()).setExpandedBytes(room.bytes()))
+                .setRowCost(backlog.getRowCost())
+                .setIsEmpty(backlog.getRowCount() == 0);
     }
 
     /** Returns false while a demand has to wait for the shard to catch up. */
@@ -76,7 +88,7 @@ public final class ShardHeadroom {
                 ? Optional.empty()
                 : findRefusal(Lists.transform(grants, Grant::getHeadroom), writeSize, firstChunkBytes);
         if (refusal.isEmpty()) {
-            grants.forEach(grant -> grant.getHeadroom().shard.getBacklog().addReservedSize(grant.size));
+            grants.forEach(Grant::addRows);
         }
         return refusal;
     }

@@ -16,7 +16,7 @@ import java.util.Map;
  * </ul>
  */
 public final class ShareLimit {
-    public static final int SHARE_TO_FREE_RATIO = 16;
+    private static final int SHARE_TO_FREE_RATIO = 16;
 
     private static final double MIN_SHARE_FRACTION = 1.0 / 8192;
 
@@ -48,7 +48,7 @@ public final class ShareLimit {
     }
 
     /** Returns the amount after whose addition a tenant holds exactly its share. */
-    static double computeHeadroom(double tenantAmount, double freeAmount) {
+    public static double computeHeadroom(double tenantAmount, double freeAmount) {
         return (SHARE_TO_FREE_RATIO * freeAmount - tenantAmount) / (SHARE_TO_FREE_RATIO + 1);
     }
 

@@ -283,21 +283,6 @@ class BacklogTest {
     }
 
     @Test
-    @ExpectedFailure("The owner's admission does not subtract the credit that log leaders hold")
-    void keepsReserveWhileLeadersHoldCredit() {
-        backlog.setTakeoverReserve(TakeoverReserve.HALF);
-        backlog.addSize(large, new BacklogSize(300, 0, 0), true);
-        backlog.addSize(small, new BacklogSize(300, 0, 0), true);
-        long limitRowCount = backlog.getBaseLimit().rowCount();
-        long creditRowCount = (long) (0.4 * getHeadroomFraction("large") * limitRowCount);
-
-        List.of(large, small).forEach(tenant -> countAdmittedWrites(tenant, ONE_ROW));
-        backlog.addSize(large, new BacklogSize(creditRowCount, 0, 0), true);
-
-        assertThat(large.getSize().rowCount() + small.getSize().rowCount()).isLessThanOrEqualTo(limitRowCount);
-    }
-
-    @Test
     void loadsKeysOfMemberAtItsMetadataLimit() {
         backlog.setTakeoverReserve(TakeoverReserve.HALF);
         int keyBytes = countAdmittedWrites(large, new BacklogSize(0, 0, 0, 1));
