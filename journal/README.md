@@ -17,6 +17,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [Dropping repeats at the stream's leader](deduplication-index.md)
 - [Statements as one query and one commit record](statements-as-records.md)
 - [Conflicts of statements at the leader](statement-conflicts.md)
+- [Snapshots that outlast a term](access-history.md)
 - [Many statements of one row](point-statements.md)
 - [Bulk commits](bulk-commits.md)
 - [Admission of bulk commits](bulk-admission.md)

@@ -2,7 +2,7 @@
 
 **Found by:** a rolling restart beside clients that run one transaction after another, written to check `v4_history/leader_sigterm_fails_open_transactions`.
 
-**How it showed:** One of five stops took 40 s instead of 3 s. After 55 s the node would have closed the connection inside a transaction.
+**How it showed:** Five of ten stops took 23 to 56 s instead of 3 s. Three reached the grace period of 55 s, and closed five connections inside a transaction.
 
 **Cause:** A stopping node polled for idle PostgreSQL connections. Such a client is idle for less than a millisecond at a time.
 

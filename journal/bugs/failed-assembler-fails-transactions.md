@@ -1,12 +1,11 @@
-# The failure of an assembler fails open transactions
+# The failure of an assembler failed open transactions
 
-**Open.** Found by an independent model tester.
+**Found by:** an independent model tester.
 
-**Symptom.** While a stream has assemblers, a pause of 1.5 s of one of them fails another tenant's open PostgreSQL transaction with 40001, although nothing conflicts with it. It did so in two of two runs.
+**How it showed:** While a stream had assemblers, a pause of 1.5 s of one of them failed another tenant's open PostgreSQL transaction with 40001, in two of two runs.
 
-**Cause.** The leader starts a new term to fence the assembler's slot. A term knows no accesses of an earlier one, so it refuses every earlier snapshot as a conflict. A change of leader has the same effect.
-Single statements are repeated by their node, and do not fail.
+**Cause:** The leader starts a new term to fence the assembler's slot, and a term knew no accesses of an earlier one.
 
-**Design, not built.** The same process could hand its access windows to its next term. They would also hold the accesses of the fenced slots, which only causes needless conflicts.
+**Fix:** The node passes its accesses to its next term, without those of the fenced slots ([design](../access-history.md)).
 
-**Test.** `SlotAssemblyTest.statementOutlastsFailedAssembler` is an expected failure.
+**Test:** `SlotAssemblyTest.statementOutlastsFailedAssembler`.

@@ -8,6 +8,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
+import io.mergepool.protocol.ClockReading;
 import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.Manifest;
@@ -42,6 +43,11 @@ class LeaderFenceTest {
 
     /** Sends the first node an entry of the owner that has claimed {@code manifest}, whose OPEN entry has the number 1. */
     private CompletableFuture<?> appendCloseEntry(Manifest manifest, long appendNumber, long nextSlot) {
+        return first.host.handleLogRequest(
+                createCloseEntry(manifest, appendNumber, nextSlot).build());
+    }
+
+    private static LogRequest.Builder createCloseEntry(Manifest manifest, long appendNumber, long nextSlot) {
         LogRequest.Builder request = LogRequest.newBuilder();
         request.getSenderLeaseBuilder().setNodeId(manifest.getOwnerId());
         request.getOwnerAppendBuilder()
@@ -51,7 +57,7 @@ class LeaderFenceTest {
                 .setKind(LogEntry.Kind.CLOSE)
                 .setAttachment(manifest.getEpoch() + manifest.getLog().getGeneration())
                 .setAppendNumber(appendNumber);
-        return first.host.handleLogRequest(request.build());
+        return request;
     }
 
     private void disconnectNodes() {
@@ -66,6 +72,24 @@ class LeaderFenceTest {
 
         script.upsertRows(2, 2);
         script.verifyRows();
+    }
+
+    @DetectsRemoval(SafetyRule.REPEATED_OWNER_APPEND_REQUIRES_LEASE_READ)
+    void refusesDuplicateOfAnsweredEntryAfterReleaseOfLease() {
+        Manifest manifest = script.getManifest();
+        ClockReading clock = simulator
+                .waitForResult(first.host.handleLogRequest(LogRequest.getDefaultInstance()))
+                .getClock();
+        LogRequest.Builder duplicate = createCloseEntry(manifest, 1, 0);
+        duplicate
+                .getSenderLeaseBuilder()
+                .setReceiverClock(clock)
+                .setLeaseNanos(Duration.ofHours(1).toNanos());
+        simulator.waitForResult(first.host.handleLogRequest(duplicate.build()));
+        script.revokeLease(manifest.getOwnerId());
+
+        assertThatThrownBy(() -> simulator.waitForResult(first.host.handleLogRequest(duplicate.build())))
+                .hasMessageContaining("is revoked");
     }
 
     @DetectsRemoval(SafetyRule.LATER_ATTACHMENT_FENCES_EARLIER_ONES)

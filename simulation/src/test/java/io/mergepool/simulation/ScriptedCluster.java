@@ -10,6 +10,7 @@ import io.mergepool.protocol.Checkpoint;
 import io.mergepool.protocol.CommitOutcome;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.JobStatus;
+import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.RenewAttemptRequest;
 import io.mergepool.protocol.ReportAttemptRequest;
@@ -246,6 +247,22 @@ final class ScriptedCluster {
         waitUntil(() -> ownerId.isEmpty() || cluster.bucketChecker.isRevoked(ownerId));
         simulator.waitForResult(node.acquireShard(SHARD));
         owner = node;
+    }
+
+    /** Acts as a third node, which tells nobody. */
+    void revokeLease(String nodeId) {
+        String leaseKey = BucketLayout.getLeasePrefix(SimulatedCluster.GROUP_NAME) + nodeId;
+        byte[] body =
+                cluster.bucket.getContents().get(leaseKey).join().orElseThrow().body();
+        LeaseRecord lease = StoredMessages.decodeMessage(leaseKey, body, LeaseRecord.parser());
+        putObject(
+                leaseKey,
+                StoredMessages.encodeMessage(
+                        leaseKey,
+                        lease.toBuilder()
+                                .setVersion(lease.getVersion() + 1)
+                                .setIsRevoked(true)
+                                .build()));
     }
 
     void restartOwner() {

@@ -5,11 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
-import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.shard.wal.CommitSender;
-import io.mergepool.store.StoredMessages;
 import io.mergepool.testsupport.DetectsRemoval;
 import java.time.Duration;
 import java.util.List;
@@ -52,24 +50,8 @@ class SenderFenceTest {
         return script.queryRows().keySet();
     }
 
-    /** Acts as a third node, which tells nobody. */
     private void revokeSender() {
-        byte[] body = script.cluster
-                .bucket
-                .getContents()
-                .get(leaseKey)
-                .join()
-                .orElseThrow()
-                .body();
-        LeaseRecord lease = StoredMessages.decodeMessage(leaseKey, body, LeaseRecord.parser());
-        script.putObject(
-                leaseKey,
-                StoredMessages.encodeMessage(
-                        leaseKey,
-                        lease.toBuilder()
-                                .setVersion(lease.getVersion() + 1)
-                                .setIsRevoked(true)
-                                .build()));
+        script.revokeLease(sender.host.getNodeId());
     }
 
     @DetectsRemoval({SafetyRule.RECEIVER_REFUSES_REVOKED_SENDER, SafetyRule.EXPIRED_STAMP_REQUIRES_LEASE_READ})

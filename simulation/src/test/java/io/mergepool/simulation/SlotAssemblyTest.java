@@ -23,7 +23,6 @@ import io.mergepool.shard.wal.LogConfiguration;
 import io.mergepool.shard.wal.SlotCodec;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.testsupport.DetectsRemoval;
-import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -370,7 +369,6 @@ class SlotAssemblyTest {
     }
 
     @Test
-    @ExpectedFailure("The leader starts a new term, in which every earlier snapshot conflicts")
     void statementOutlastsFailedAssembler() {
         CommitRequest.Builder statement = leader
                 .writer

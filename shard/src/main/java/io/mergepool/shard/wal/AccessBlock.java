@@ -4,6 +4,7 @@ import io.mergepool.format.key.Keys;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.SequencedCollection;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,11 @@ final class AccessBlock {
 
     boolean isEmpty() {
         return accesses.isEmpty();
+    }
+
+    /** In log order. Do not change it. */
+    SequencedCollection<Access> getAccesses() {
+        return accesses;
     }
 
     long getLastSlot() {

@@ -2,8 +2,10 @@ package io.mergepool.shard.wal;
 
 import com.google.common.collect.Iterables;
 import io.mergepool.common.SafetyRule;
+import io.mergepool.protocol.AccessHistory;
 import io.mergepool.protocol.ReadSet.BlindWriteRule;
 import io.mergepool.protocol.TableWrite;
+import io.mergepool.protocol.WindowHistory;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -16,7 +18,11 @@ final class ConflictDetector {
     /** A snapshot lasts one to two periods, so no later tombstone reaches the minimum retention of a day before the commit. */
     private static final Duration SNAPSHOT_PERIOD = Duration.ofHours(10);
 
+    /** A larger slot would lengthen the pause of all writes at a change of leader. */
+    private static final long MAX_HISTORY_BYTES = 2L << 20;
+
     private final long firstSlot;
+    private final long maxBytes;
     // Separate, so that a feed's upserts evict nothing that a long statement needs.
     private final AccessWindow statementReads;
     private final AccessWindow statementWrites;
@@ -27,6 +33,9 @@ final class ConflictDetector {
     /** A subset of statementWrites, which tells the cause of a refusal, and alone conflicts with blind rows. */
     private final AccessWindow tableChanges;
 
+    /** The windows cover the slots from this one on. */
+    private long firstPosition;
+
     private long periodStartNanos;
     private long periodStartSlot;
     private long previousPeriodStartSlot;
@@ -35,12 +44,48 @@ final class ConflictDetector {
     ConflictDetector(long firstSlot, long nowNanos, long maxBytes) {
         this.periodStartNanos = nowNanos;
         this.firstSlot = firstSlot;
+        this.firstPosition = firstSlot;
+        this.maxBytes = maxBytes;
         this.statementReads = new AccessWindow(maxBytes / 8);
         this.statementWrites = new AccessWindow(maxBytes / 8);
         this.blindUpserts = new AccessWindow(maxBytes / 2);
         this.blindDeletes = new AccessWindow(maxBytes / 4);
         this.blindBulkWrites = new AccessWindow(maxBytes / 16);
         this.tableChanges = new AccessWindow(maxBytes / 8);
+    }
+
+    /** {@link AccessHistory} stores them in this order. Those that are likely to be large are last. */
+    private List<AccessWindow> listWindows() {
+        return List.of(tableChanges, blindBulkWrites, statementReads, statementWrites, blindDeletes, blindUpserts);
+    }
+
+    /** Returns what the next term needs, unless this one logs further records. */
+    AccessHistory createHistory(long nowNanos) {
+        AccessHistory.Builder history = AccessHistory.newBuilder()
+                .setFirstPosition(firstPosition)
+                .setPeriodStartSlot(periodStartSlot)
+                .setPreviousPeriodStartSlot(previousPeriodStartSlot)
+                .setPeriodAgeNanos(nowNanos - periodStartNanos);
+        List<AccessWindow> windows = listWindows();
+        long freeBytes = Math.min(maxBytes / 4, MAX_HISTORY_BYTES);
+        for (AccessWindow window : windows) {
+            WindowHistory accesses = window.toMessage(freeBytes / (windows.size() - history.getWindowsCount()));
+            history.addWindows(accesses);
+            freeBytes = Math.max(0, freeBytes - accesses.getSerializedSize());
+        }
+        return history.build();
+    }
+
+    /** Call it before any other method. {@code history} must cover every slot of the earlier terms. */
+    void restoreHistory(AccessHistory history) {
+        firstPosition = Math.min(history.getFirstPosition(), firstSlot);
+        periodStartSlot = Math.min(history.getPeriodStartSlot(), firstSlot);
+        previousPeriodStartSlot = Math.min(history.getPreviousPeriodStartSlot(), firstSlot);
+        periodStartNanos -= history.getPeriodAgeNanos();
+        List<AccessWindow> windows = listWindows();
+        for (int index = 0; index < windows.size(); index++) {
+            windows.get(index).restoreHistory(history.getWindows(index), firstSlot);
+        }
     }
 
     void recordCommit(PendingCommit commit, long slot) {
@@ -97,7 +142,11 @@ final class ConflictDetector {
         boolean skipsDeletedKeys = rule == BlindWriteRule.SKIP_READ_KEYS
                 || (rule == BlindWriteRule.SKIP_UPSERTED_KEYS && areTombstonesHeld);
         boolean hasConflict =
-                (commit.readSet.getPosition() < firstSlot && SafetyRule.SNAPSHOT_BEFORE_TERM_CONFLICTS.isEnforced())
+                (commit.readSet.getPosition() < firstPosition && SafetyRule.SNAPSHOT_BEFORE_TERM_CONFLICTS.isEnforced())
+                        // No history tells which chains have ended.
+                        || (commit.readSet.getPosition() < firstSlot
+                                && commit.readSet.getChainId() != 0
+                                && SafetyRule.CHAIN_ENDS_WITH_ITS_TERM.isEnforced())
                         || (commit.readSet.getPosition() < previousPeriodStartSlot
                                 && SafetyRule.EXPIRED_SNAPSHOT_CONFLICTS.isEnforced())
                         || (hasAccess(statementWrites, keys.reads(), commit)
@@ -137,11 +186,6 @@ final class ConflictDetector {
     }
 
     long getSizeBytes() {
-        return statementReads.getSizeBytes()
-                + statementWrites.getSizeBytes()
-                + blindUpserts.getSizeBytes()
-                + blindDeletes.getSizeBytes()
-                + blindBulkWrites.getSizeBytes()
-                + tableChanges.getSizeBytes();
+        return listWindows().stream().mapToLong(AccessWindow::getSizeBytes).sum();
     }
 }

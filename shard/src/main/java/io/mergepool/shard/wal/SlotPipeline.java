@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
 import io.mergepool.common.SafetyRule;
+import io.mergepool.protocol.AccessHistory;
 import io.mergepool.protocol.CatalogChange;
 import io.mergepool.protocol.CommitRecord;
 import io.mergepool.protocol.LogCheckpoint;
@@ -48,6 +49,9 @@ final class SlotPipeline {
         final List<Runnable> commitHandlers = new ArrayList<>();
         /** Without the sections. */
         LogSlot content = LogSlot.getDefaultInstance();
+
+        @Nullable
+        AccessHistory accessHistory;
 
         long sizeBytes;
         long rowCount;
@@ -317,6 +321,14 @@ final class SlotPipeline {
         }
     }
 
+    /** Ends the open slot with {@code history}. No entry may follow. */
+    void logAccessHistory(AccessHistory history) {
+        openSlot.accessHistory = history;
+        addBytes(history.getSerializedSize(), history.getSerializedSize() <= FULL_STORE_SLOT_BYTES);
+        sealSlot(false);
+        advanceSlots();
+    }
+
     /** Runs {@code handler} when the next slot is committed. */
     void runAfterNextCommit(Runnable handler) {
         (sentSlots.isEmpty() ? openSlot : sentSlots.getFirst()).commitHandlers.add(handler);
@@ -481,6 +493,9 @@ final class SlotPipeline {
                             .mapToLong(RecentRequests::getSerializedSize)
                             .sum();
             bytesSinceCheckpoint = 0;
+        }
+        if (slot.accessHistory != null) {
+            content.setAccessHistory(slot.accessHistory);
         }
         slot.content = content.build();
         unsentSlots.add(slot);

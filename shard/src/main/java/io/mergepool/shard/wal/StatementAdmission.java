@@ -36,12 +36,12 @@ final class StatementAdmission {
 
     final StatementPriorities priorities;
     final StatementReservations reservations;
+    final ConflictDetector conflicts;
     final OpenBulkCommits bulkCommits;
 
     private final LeaderTerm term;
     private final SlotPipeline pipeline;
     private final Calls calls;
-    private final ConflictDetector conflicts;
     private final TombstoneHolds tombstoneHolds;
     private final RecordChains chains;
 

@@ -4,6 +4,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.LogEntry;
+import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.OwnerAppend;
@@ -37,7 +38,8 @@ final class StreamAdmission {
     }
 
     /** Logs each entry of an attachment once and in order, and none after the first entry of a later attachment. */
-    void appendForOwner(OwnerAppend append, CompletableFuture<LogResponse> result) {
+    void appendForOwner(LogRequest request, CompletableFuture<LogResponse> result) {
+        OwnerAppend append = request.getOwnerAppend();
         StreamShard shard = shards.get(append.getShard());
         if (shard != null && append.getEntries(0).getAttachment() > shard.attachment) {
             // The earlier owners can store their positions no more.
@@ -45,7 +47,7 @@ final class StreamAdmission {
         }
         recordOwnerPosition(append.getShard(), append.getNextSlot());
         if (hasAttachment(append.getShard())) {
-            addOwnerEntries(append, result);
+            addOwnerEntries(request, result);
             return;
         }
         // The stream forgets shards that have left it, so only the manifest can tell a delayed request from a new one.
@@ -62,7 +64,7 @@ final class StreamAdmission {
                         && SafetyRule.STREAM_WITHOUT_FLUSHED_SHARD_IS_REFUSED.isEnforced()) {
                     term.confirmDamage(() -> result.completeExceptionally(createLostLogError(manifest.get())));
                 } else {
-                    addOwnerEntries(append, result);
+                    addOwnerEntries(request, result);
                 }
             } else {
                 refuseAppend(append, "its manifest does not confirm the attachment", result);
@@ -90,7 +92,8 @@ final class StreamAdmission {
                                 manifest.getLog().getNextSlot()));
     }
 
-    private void addOwnerEntries(OwnerAppend append, CompletableFuture<LogResponse> result) {
+    private void addOwnerEntries(LogRequest request, CompletableFuture<LogResponse> result) {
+        OwnerAppend append = request.getOwnerAppend();
         StreamShard shard = shards.get(append.getShard());
         if (shard != null && shard.isOwnerBeyond(pipeline.getOpenSlot())) {
             MergepoolException error = term.createRollbackError(pipeline.getOpenSlot(), shard);
@@ -105,6 +108,7 @@ final class StreamAdmission {
                     result.completeExceptionally(new MergepoolException(ErrorCode.CORRUPT_DATA, divergence.get())));
             return;
         }
+        boolean isRepeat = true;
         for (LogEntry entry : append.getEntriesList()) {
             if (shard != null
                     && entry.getAttachment() < shard.attachment
@@ -119,6 +123,7 @@ final class StreamAdmission {
             }
             if (entry.getAppendNumber() > lastNumber || SafetyRule.OWNER_ENTRY_IS_LOGGED_ONCE.isRemoved()) {
                 shard = StreamShard.recordEntry(shards, append.getShard(), entry, pipeline.getOpenSlot());
+                isRepeat = false;
                 shard.lastFetchNanos = term.loop.getNanoTime();
                 pipeline.addEntry(shard.id, entry);
                 if (entry.getKind() == LogEntry.Kind.OPEN) {
@@ -126,7 +131,17 @@ final class StreamAdmission {
                 }
             }
         }
-        pipeline.runAfterCommit(() -> result.complete(LogResponse.getDefaultInstance()));
+        Runnable answer = () -> pipeline.runAfterCommit(() -> result.complete(LogResponse.getDefaultInstance()));
+        if (isRepeat && SafetyRule.REPEATED_OWNER_APPEND_REQUIRES_LEASE_READ.isEnforced()) {
+            // A sender that has had an answer may release its lease while the stamp of a duplicate is valid.
+            term.handleRead(
+                    term.senderFence.confirmStoredLease(request.getSenderLease().getNodeId()),
+                    _ -> answer.run(),
+                    error -> result.completeExceptionally(
+                            new MergepoolException(ErrorCode.UNAVAILABLE, String.valueOf(error.getMessage()), error)));
+        } else {
+            answer.run();
+        }
     }
 
     /** The owner of {@code loggedAttachment} had stored its claim, so a manifest that is read now is at least as late. */

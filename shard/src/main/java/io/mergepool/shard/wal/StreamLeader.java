@@ -6,6 +6,7 @@ import io.mergepool.common.SafetyRule;
 import io.mergepool.memory.MemoryManager;
 import io.mergepool.memory.MemoryReservation;
 import io.mergepool.memory.MemoryUse;
+import io.mergepool.protocol.AccessHistory;
 import io.mergepool.protocol.CatalogDelta;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogResponse;
@@ -20,6 +21,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -67,14 +69,22 @@ final class StreamLeader {
     /** Why the last recovery failed, until one succeeds. */
     private @Nullable Throwable recoveryError;
 
+    /** Until this term serves. */
+    private Optional<AccessHistory> previousAccesses;
+
     private boolean isResigning;
 
-    /** @param localDemandListener takes the place of a DemandNotification to this node */
+    /**
+     * @param localDemandListener takes the place of a DemandNotification to this node
+     * @param previousAccesses present only if this node has served the term directly before this one
+     */
     StreamLeader(
             LeaderTerm term,
             TermWitness localWitness,
             Supplier<List<NodeMember>> members,
-            Runnable localDemandListener) {
+            Runnable localDemandListener,
+            Optional<AccessHistory> previousAccesses) {
+        this.previousAccesses = previousAccesses;
         this.term = term;
         this.members = members;
         this.localDemandListener = localDemandListener;
@@ -163,6 +173,8 @@ final class StreamLeader {
                 index,
                 new CatalogAdmission(term, catalog, pipeline, new TableEditLogger(term, shards, pipeline)),
                 new OwnerDemands(term, localDemandListener));
+        previousAccesses.or(recovered::accessHistory).ifPresent(commits.statements.conflicts::restoreHistory);
+        previousAccesses = Optional.empty();
         StreamAdmission admission = new StreamAdmission(term, shards, pipeline, commits);
         parts = new Parts(
                 pipeline,
@@ -273,7 +285,7 @@ final class StreamLeader {
                             .setAssemblers(assemblers.getList())
                             .build());
         } else if (request.hasOwnerAppend()) {
-            serving.admission().appendForOwner(request.getOwnerAppend(), call.result());
+            serving.admission().appendForOwner(request, call.result());
         } else {
             request.getFetch()
                     .getPositionsList()
@@ -324,6 +336,9 @@ final class StreamLeader {
 
     private void clearLeader(Parts serving) {
         serving.commits().refuseWaitingCommits();
+        if (term.findRefusal().isEmpty() && SafetyRule.RESIGNING_LEADER_LOGS_ACCESS_HISTORY.isEnforced()) {
+            createAccessHistory().ifPresent(serving.pipeline()::logAccessHistory);
+        }
         serving.pipeline()
                 .runAfterCommit(() -> term.handleResult(
                         term.editRecord(record -> serving.trimmer()
@@ -332,6 +347,12 @@ final class StreamLeader {
                                 .clearLeaderId()
                                 .clearLeaderAddress()),
                         _ -> term.endTerm()));
+    }
+
+    /** Returns nothing unless this term has served. */
+    Optional<AccessHistory> createAccessHistory() {
+        return Optional.ofNullable(parts)
+                .map(serving -> serving.commits().statements.conflicts.createHistory(term.loop.getNanoTime()));
     }
 
     void endTerm() {

@@ -2,6 +2,7 @@ package io.mergepool.shard.wal;
 
 import io.mergepool.common.EventLoop;
 import io.mergepool.common.SafetyRule;
+import io.mergepool.protocol.AccessHistory;
 import io.mergepool.protocol.LeaderHandover;
 import io.mergepool.protocol.LogRequest;
 import io.mergepool.protocol.LogRequestOrBuilder;
@@ -151,7 +152,7 @@ final class StreamLeaders {
 
     /** Tries to replace the leader of {@code observed}, and returns the record as it is afterwards. */
     CompletableFuture<StreamRecord> claimStream(int streamIndex, StoredStream observed) {
-        return claimStream(streamIndex, observed, Duration.ZERO);
+        return claimStream(streamIndex, observed, Duration.ZERO, Optional.empty());
     }
 
     /** Replaces the sender of {@code request}, a LeaderHandover. Call it on the host's event loop. */
@@ -162,7 +163,11 @@ final class StreamLeaders {
                         host.store, BucketLayout.getStreamPrefix(host.configuration.groupName(), streamIndex))
                 .thenCompose(stream -> stream.record().getTerm() == handover.getTerm()
                                 && stream.record().getLeaderId().equals(handover.getLeaderId())
-                        ? claimStream(streamIndex, stream, Duration.ofMillis(handover.getWriteTimeoutMillis()))
+                        ? claimStream(
+                                streamIndex,
+                                stream,
+                                Duration.ofMillis(handover.getWriteTimeoutMillis()),
+                                Optional.empty())
                         : CompletableFuture.completedFuture(stream.record()))
                 .thenApply(record -> {
                     if (record.getTerm() <= handover.getTerm()) {
@@ -173,7 +178,10 @@ final class StreamLeaders {
     }
 
     private CompletableFuture<StreamRecord> claimStream(
-            int streamIndex, StoredStream observed, Duration handoverTimeout) {
+            int streamIndex,
+            StoredStream observed,
+            Duration handoverTimeout,
+            Optional<AccessHistory> previousAccesses) {
         return callOnLoop(loop, result -> {
             if (isStopping || isIsolated) {
                 result.complete(observed.record());
@@ -182,14 +190,20 @@ final class StreamLeaders {
             Optional.ofNullable(leadersByStream.get(streamIndex)).ifPresent(StreamLeader::endTerm);
             LeaderTerm term =
                     new LeaderTerm(host, senderFence, memory, assemblerCandidates, streamIndex, observed, random);
-            StreamLeader leader =
-                    new StreamLeader(term, witness, members, () -> localDemandListener.accept(streamIndex));
+            StreamLeader leader = new StreamLeader(
+                    term, witness, members, () -> localDemandListener.accept(streamIndex), previousAccesses);
             leadersByStream.put(streamIndex, leader);
             var _ = term.termination.thenRun(() -> {
                 leadersByStream.remove(streamIndex, leader);
                 memory.updateWindows();
                 if (term.isRestarting() && !leadersByStream.containsKey(streamIndex)) {
-                    var _ = claimStream(streamIndex, term.getStream());
+                    // The term may have ended because it has read the record of a successor.
+                    boolean isLastTerm = term.getStream().record().getTerm() == term.number;
+                    var _ = claimStream(
+                            streamIndex,
+                            term.getStream(),
+                            Duration.ZERO,
+                            isLastTerm ? leader.createAccessHistory() : Optional.empty());
                 }
             });
             HostContext.forwardOutcome(leader.claimStream(), result);

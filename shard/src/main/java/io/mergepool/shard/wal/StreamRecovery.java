@@ -7,6 +7,7 @@ import com.google.common.primitives.Longs;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
+import io.mergepool.protocol.AccessHistory;
 import io.mergepool.protocol.LogSection;
 import io.mergepool.protocol.LogSegment;
 import io.mergepool.protocol.LogSlot;
@@ -39,7 +40,8 @@ final class StreamRecovery {
             Map<ShardId, StreamShard> shards,
             IndexCheckpointer indexCheckpointer,
             LeaderCatalog catalog,
-            long endSlot) {}
+            long endSlot,
+            Optional<AccessHistory> accessHistory) {}
 
     /** What a key holds after an attempt to fence it. */
     private enum KeyState {
@@ -85,7 +87,13 @@ final class StreamRecovery {
                         .setTerm(term.number)
                         .setFirstSlot(endSlot)
                         .setHistoryId(createHistoryId()))))
-                .thenApply(_ -> new Result(replaySlots(), indexCheckpointer, catalog, endSlot));
+                .thenApply(_ -> new Result(replaySlots(), indexCheckpointer, catalog, endSlot, findAccessHistory()));
+    }
+
+    private Optional<AccessHistory> findAccessHistory() {
+        return Optional.ofNullable(lastSlots.peekLast())
+                .filter(LogSlot::hasAccessHistory)
+                .map(LogSlot::getAccessHistory);
     }
 
     /** A node id is unique, but after a rollback the same node may claim the same term again. */

@@ -1,6 +1,9 @@
 package io.mergepool.shard.wal;
 
 import com.google.common.collect.Multimaps;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import io.mergepool.protocol.KeyAccess;
 import io.mergepool.protocol.ShardBatch;
 import io.mergepool.protocol.TableRead;
 import io.mergepool.protocol.TableWrite;
@@ -21,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ArrayRecordComponent")
 record TableKeys(long tableId, @Nullable BitSet shardIndexes, long @Nullable [] keyHashes) {
     private static final int OVERHEAD_BYTES = 160;
+    private static final int MESSAGE_OVERHEAD_BYTES = 24;
 
     static TableKeys selectTable(long tableId) {
         return new TableKeys(tableId, null, null);
@@ -97,6 +101,32 @@ record TableKeys(long tableId, @Nullable BitSet shardIndexes, long @Nullable [] 
             }
         }
         return new TableKeys(write.getTableId(), shardIndexes, keyHashes);
+    }
+
+    static TableKeys fromMessage(long tableId, KeyAccess access) {
+        return new TableKeys(
+                tableId,
+                access.getShardBits().isEmpty()
+                        ? null
+                        : BitSet.valueOf(access.getShardBits().asReadOnlyByteBuffer()),
+                access.getKeyHashesCount() == 0 ? null : Longs.toArray(access.getKeyHashesList()));
+    }
+
+    /** The keys must not be empty. */
+    KeyAccess toMessage(long slot) {
+        KeyAccess.Builder access = KeyAccess.newBuilder().setSlot(slot);
+        if (shardIndexes != null) {
+            access.setShardBits(ByteString.copyFrom(shardIndexes.toByteArray()));
+        }
+        if (keyHashes != null) {
+            access.addAllKeyHashes(Longs.asList(keyHashes));
+        }
+        return access.build();
+    }
+
+    /** Returns at least what {@link #toMessage} adds to a serialized list. */
+    long computeMessageBytes() {
+        return computeSizeBytes() - OVERHEAD_BYTES + MESSAGE_OVERHEAD_BYTES;
     }
 
     boolean isEmpty() {
