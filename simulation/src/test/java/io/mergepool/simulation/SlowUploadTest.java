@@ -191,6 +191,20 @@ class SlowUploadTest {
         script.waitUntil(() -> !first.getStatus().getHasSlowUploads());
     }
 
+    @Test
+    void probeThatEndsDuringLaterComparisonIsNotTimely() {
+        simulator.waitForResult(commitLargeBatch());
+        delayUploads("first", Duration.ofSeconds(21));
+        script.waitUntil(() -> first.getStatus().getHasSlowUploads());
+        // The peers' probes time out, so no comparison finds the owner slow.
+        List.of("second", "third").forEach(name -> delayUploads(name, Duration.ofSeconds(15)));
+        simulator.advanceTime(Duration.ofSeconds(45));
+        List.of("second", "third").forEach(name -> delayUploads(name, Duration.ZERO));
+
+        assertThat(simulator.runUntil(() -> !first.getStatus().getHasSlowUploads(), Duration.ofMinutes(2)))
+                .isFalse();
+    }
+
     @DetectsRemoval(SafetyRule.OWNER_WITH_OVERDUE_WRITE_REPORTS_SLOW_UPLOADS)
     void ownerReportsSlowUploadsUntilItsProbesAreTimely() {
         simulator.waitForResult(commitLargeBatch());

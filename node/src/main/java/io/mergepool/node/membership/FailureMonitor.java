@@ -11,12 +11,16 @@ import io.mergepool.shard.ownership.NodeMember;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Shortens the takeover from a node that appears to have failed: it reads that node's lease more often, and prefetches
  * the shards that this node would gain. For one thread at a time. See journal/node-failover.md.
  */
 final class FailureMonitor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FailureMonitor.class);
+
     // Unanswered probes of a member with a short lease. The time to its expiry counts from the first read of its last
     // renewal.
     private static final int SUSPECTED_PROBE_COUNT = 2;
@@ -100,6 +104,7 @@ final class FailureMonitor {
     }
 
     private void prefetchShards(String failedNodeId) {
+        LOGGER.info("Prefetching the shards of node {}, which appears to have failed", failedNodeId);
         for (ShardId shard : listGainedShards(member -> member.getNodeId().equals(failedNodeId))) {
             var _ = host.prefetchShard(shard, /* resolvesVisibility= */ true);
         }

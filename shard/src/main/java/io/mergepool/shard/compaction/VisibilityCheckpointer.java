@@ -17,6 +17,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Completes the visibility bitmaps of a newly opened shard, and from then on stores them as merges advance, so that the
@@ -101,14 +102,20 @@ public final class VisibilityCheckpointer {
     }
 
     private void resolveVisibility() {
+        long startNanos = context.loop.getNanoTime();
         context.handleResult(
                 readSnapshot(snapshot -> {
                     shard.getTable().resolveVisibility();
                     return snapshot.getLiveRowCount();
                 }),
                 liveRowCount -> {
-                    LOGGER.debug(
-                            "{} has {} live rows", StoredManifest.describeShard(shard.getManifest()), liveRowCount);
+                    LOGGER.atLevel(liveRowCount > 0 ? Level.INFO : Level.DEBUG)
+                            .log(
+                                    "Resolved the visibility of {}: live_row_count={} duration_ms={}",
+                                    StoredManifest.describeShard(shard.getManifest()),
+                                    liveRowCount,
+                                    Duration.ofNanos(context.loop.getNanoTime() - startNanos)
+                                            .toMillis());
                     isResolved = true;
                     isBusy = false;
                 },

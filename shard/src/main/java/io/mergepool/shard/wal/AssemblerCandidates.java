@@ -23,6 +23,9 @@ import java.util.stream.Stream;
 final class AssemblerCandidates {
     private static final Duration EXCLUSION_DURATION = Duration.ofMinutes(1);
 
+    /** For so long after its exclusion, a member is used only if too few others are left. Each attempt can stall writes for seconds. */
+    private static final Duration DEMOTION_DURATION = Duration.ofHours(1);
+
     /** Smaller differences between tick delays do not count. Also the delay of a member that has reported none. */
     private static final long DELAY_MARGIN_MICROS = 2000;
 
@@ -56,6 +59,15 @@ final class AssemblerCandidates {
         }
     }
 
+    private boolean isDemoted(LogPeer peer) {
+        return exclusionNanosByNodeId.containsKey(peer.getNodeId());
+    }
+
+    private boolean isExcluded(String nodeId) {
+        Long startNanos = exclusionNanosByNodeId.get(nodeId);
+        return startNanos != null && clock.getAsLong() - startNanos < EXCLUSION_DURATION.toNanos();
+    }
+
     private long getDelayMicros(LogPeer peer) {
         return delayMicrosByNodeId.getOrDefault(peer.getNodeId(), DELAY_MARGIN_MICROS);
     }
@@ -71,27 +83,32 @@ final class AssemblerCandidates {
         if (selection.size() > count) {
             List<LogPeer> used = selection.subList(0, count);
             LogPeer slowest = Collections.max(used, Comparator.comparingLong(this::getDelayMicros));
-            if (getDelayMicros(slowest)
-                    > REPLACEMENT_DELAY_FACTOR * getDelayMicros(selection.get(count)) + DELAY_MARGIN_MICROS) {
+            LogPeer replacement = selection.get(count);
+            if (!isDemoted(replacement)
+                    && getDelayMicros(slowest)
+                            > REPLACEMENT_DELAY_FACTOR * getDelayMicros(replacement) + DELAY_MARGIN_MICROS) {
                 selection.remove(slowest);
             }
         }
         return List.copyOf(selection.subList(0, Math.min(count, selection.size())));
     }
 
-    /** Returns the promptest first. The order of equals differs between leaders and streams, so that these prefer different members. */
+    /** Returns the promptest first, and the latest excluded last. The order of equals differs between leaders and streams, so that these prefer different members. */
     private List<LogPeer> listCandidates(int streamIndex) {
         exclusionNanosByNodeId
                 .values()
-                .removeIf(startNanos -> clock.getAsLong() - startNanos >= EXCLUSION_DURATION.toNanos());
+                .removeIf(startNanos -> clock.getAsLong() - startNanos >= DEMOTION_DURATION.toNanos());
         HashFunction order = Hashing.murmur3_32_fixed(ownNodeId.hashCode() + streamIndex);
         return members.get().stream()
                 .filter(member -> !member.nodeId().equals(ownNodeId)
                         && !member.isDraining()
                         && !member.isOverdue()
-                        && !exclusionNanosByNodeId.containsKey(member.nodeId()))
+                        && !isExcluded(member.nodeId()))
                 .map(member -> LogPeers.createPeer(member.nodeId(), member.address()))
-                .sorted(Comparator.comparingLong((LogPeer peer) -> 4 * getDelayMicros(peer) / DELAY_MARGIN_MICROS)
+                .sorted(Comparator.comparing(
+                                (LogPeer peer) -> exclusionNanosByNodeId.get(peer.getNodeId()),
+                                Comparator.nullsFirst(Comparator.<Long>naturalOrder()))
+                        .thenComparingLong(peer -> 4 * getDelayMicros(peer) / DELAY_MARGIN_MICROS)
                         .thenComparingInt(peer ->
                                 order.hashUnencodedChars(peer.getNodeId()).asInt()))
                 .toList();

@@ -27,8 +27,14 @@ final class OwnerUploadMonitor {
 
     private final HostContext context;
     private final UploadProbes probes;
-    private CompletableFuture<Void> ownProbe = CompletableFuture.completedFuture(null);
+
+    /** Completes with its duration. A comparison that starts meanwhile uses it too. */
+    private CompletableFuture<Duration> ownProbe = CompletableFuture.completedFuture(Duration.ZERO);
+
     private long lastComparisonNanos;
+
+    /** The start of the latest comparison that has a result. One with a slow peer ends after later ones, and is outdated then. */
+    private long lastResultStartNanos;
     /** The size of the write that has made this node slow, or 0 if it is not. */
     private int slowWriteBytes;
 
@@ -38,6 +44,7 @@ final class OwnerUploadMonitor {
         this.context = context;
         this.probes = probes;
         this.lastComparisonNanos = context.loop.getNanoTime();
+        this.lastResultStartNanos = lastComparisonNanos;
     }
 
     boolean hasSlowUploads() {
@@ -70,19 +77,22 @@ final class OwnerUploadMonitor {
             return;
         }
         if (ownProbe.isDone()) {
-            ownProbe = probes.uploadProbe(sizeBytes);
+            ownProbe = probes.uploadProbe(sizeBytes)
+                    .thenApply(_ -> Duration.ofNanos(context.loop.getNanoTime() - startNanos));
         }
-        CompletableFuture<Void> probe = ownProbe;
+        CompletableFuture<Duration> probe = ownProbe;
         context.handleResult(probes.requestProbe(peer.get(), sizeBytes), isStoredByPeer -> {
             Duration peerDuration = Duration.ofNanos(context.loop.getNanoTime() - startNanos);
             Duration timeout = SafetyRule.SLOW_UPLOADS_ARE_RELATIVE_TO_PEER.isEnforced()
                     ? Comparators.max(MIN_PROBE_TIMEOUT, peerDuration.multipliedBy(UploadProbes.SLOWDOWN_FACTOR))
                     : MIN_PROBE_TIMEOUT;
             context.scheduleTask(timeout.minus(peerDuration), () -> {
-                boolean isStored = probe.state() == CompletableFuture.State.SUCCESS;
+                boolean isTimely = probe.state() == CompletableFuture.State.SUCCESS
+                        && probe.resultNow().compareTo(timeout) <= 0;
                 // The failure of both says nothing about this node.
-                if (isStored || isStoredByPeer) {
-                    resultHandler.accept(!isStored);
+                if ((isTimely || isStoredByPeer) && startNanos - lastResultStartNanos > 0) {
+                    lastResultStartNanos = startNanos;
+                    resultHandler.accept(!isTimely);
                 }
             });
         });

@@ -42,6 +42,22 @@ class AssemblerCandidatesTest {
     }
 
     @Test
+    void prefersMembersThatHaveNotFailedWithinAnHour() {
+        addMember("slow_link", 0);
+        addMember("first", 1000);
+        addMember("second", 4000);
+        candidates.excludeNode("slow_link");
+
+        nowNanos += Duration.ofMinutes(59).toNanos();
+        for (int tick = 0; tick < 2; tick++) {
+            assertThat(selectAssemblers(2)).containsExactly("first", "second");
+        }
+
+        nowNanos += Duration.ofMinutes(1).toNanos();
+        assertThat(selectAssemblers(2)).containsExactly("first", "slow_link");
+    }
+
+    @Test
     void skipsDrainingOverdueAndExcludedMembers() {
         members.add(new NodeMember("draining", "draining", "draining", true, false));
         members.add(new NodeMember("overdue", "overdue", "overdue", false, true));
