@@ -145,6 +145,9 @@ public final class ShardSnapshot implements AutoCloseable {
 
     /** @param stepListener runs before each few pages, and may throw to stop */
     void resolveVisibility(Runnable stepListener) {
+        if (resolver.isRecovering()) {
+            resolver.resolveFiles(fileSet.files, lastSequence, stepListener);
+        }
         searchWrites();
         resolver.resolveFiles(fileSet.files, lastSequence, stepListener);
     }
@@ -156,7 +159,14 @@ public final class ShardSnapshot implements AutoCloseable {
     void resolveReadablePages(List<FileMetadata> requiredFiles, long lastSearchedSequence) {
         // An install is no reason for smaller searches.
         isScanRecorded = true;
+        if (resolver.isRecovering()) {
+            resolveReadablePages(requiredFiles);
+        }
         searchWrites(lastSearchedSequence);
+        resolveReadablePages(requiredFiles);
+    }
+
+    private void resolveReadablePages(List<FileMetadata> requiredFiles) {
         Set<String> requiredNames =
                 requiredFiles.stream().map(FileMetadata::getName).collect(Collectors.toSet());
         for (BaseFile file : fileSet.files) {
@@ -165,6 +175,11 @@ public final class ShardSnapshot implements AutoCloseable {
             }
         }
         resolver.resolveReadablePages(fileSet.files, lastSequence);
+    }
+
+    /** See {@link VisibilityResolver#isRecovering}. */
+    public boolean isRecoveringVisibility() {
+        return resolver.isRecovering();
     }
 
     /** Searches the keys of the snapshot's writes in the local key indexes.  */
@@ -212,8 +227,12 @@ public final class ShardSnapshot implements AutoCloseable {
         if (!isScanRecorded && readRowCount.addAndGet(endRow - startRow) > MIN_SCANNED_ROW_COUNT) {
             recordScan();
         }
-        if (unsearchedWrites.hasWriteUpTo(lastSequence) && isWorthProbing(file, endRow - startRow)) {
-            return clearRowsOfUnsearchedWrites(file, baseRow, readFileBits(file, baseRow, startRow, endRow));
+        if ((unsearchedWrites.hasWriteUpTo(lastSequence) || !file.unresolvedPages.isEmpty())
+                && isWorthProbing(file, endRow - startRow)) {
+            if (!file.unresolvedPages.isEmpty() && SafetyRule.READ_RESOLVES_PAGE_FIRST.isEnforced()) {
+                resolver.recoverRows(file, startRow, endRow);
+            }
+            return clearSupersededRows(file, baseRow, copyVisibleBits(file, baseRow, startRow, endRow));
         }
         searchWrites();
         return readFileBits(file, baseRow, startRow, endRow);
@@ -234,7 +253,7 @@ public final class ShardSnapshot implements AutoCloseable {
     }
 
     /** Clears the bit of each row that a newer in-memory row supersedes, and returns {@code bits}. */
-    private long[] clearRowsOfUnsearchedWrites(BaseFile file, int baseRow, long[] bits) {
+    private long[] clearSupersededRows(BaseFile file, int baseRow, long[] bits) {
         KeyIndexCursor cursor = new KeyIndexCursor();
         for (int wordIndex = 0; wordIndex < bits.length; wordIndex++) {
             for (long word = bits[wordIndex]; word != 0; word &= word - 1) {
@@ -251,7 +270,8 @@ public final class ShardSnapshot implements AutoCloseable {
         long hash = Keys.computeHash(key.getData(), 0, key.getSize());
         long sequence = memoryRows.hashIndex.findSequence(memoryRows, hash, key.getData(), 0, key.getSize());
         if (sequence != KeyHashIndex.UNKNOWN) {
-            return sequence > fileSet.maxSequence && SafetyRule.SHORT_READ_CHECKS_UNSEARCHED_WRITES.isEnforced();
+            return sequence > file.metadata.getMaxSequence()
+                    && SafetyRule.SHORT_READ_CHECKS_UNSEARCHED_WRITES.isEnforced();
         }
         probedRowCount.addAndGet(unsearchedWrites.getCount() / COMPARED_KEYS_PER_PROBED_ROW);
         // A write that is no longer unsearched may have been searched after the caller read the bit.

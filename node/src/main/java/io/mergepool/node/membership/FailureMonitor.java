@@ -9,8 +9,10 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.ShardHost;
 import io.mergepool.shard.ownership.NodeMember;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,8 +36,8 @@ final class FailureMonitor {
     private final LinkMonitor links;
     private final ShortLeaseProbes probes;
     private final Runnable revocationListener;
+    private final PrefetchPolicy prefetchPolicy = new PrefetchPolicy();
     private CompletableFuture<?> leaseChecks = CompletableFuture.completedFuture(null);
-    private String prefetchedNodeId = "";
 
     /** @param revocationListener runs on any thread when a suspect's lease is found revoked */
     FailureMonitor(
@@ -62,15 +64,10 @@ final class FailureMonitor {
             leaseChecks = Futures.collectResults(
                     suspects.stream().map(this::checkLease).toList());
         }
-        // Several suspects more likely mean a slow store, which prefetching would load further.
-        List<NodeMember> failedNodes =
-                suspects.stream().filter(this::appearsFailed).toList();
-        if (failedNodes.size() == 1 && !failedNodes.getFirst().nodeId().equals(prefetchedNodeId)) {
-            prefetchedNodeId = failedNodes.getFirst().nodeId();
-            prefetchShards(prefetchedNodeId);
-        } else if (failedNodes.isEmpty()) {
-            prefetchedNodeId = "";
-        }
+        Map<String, Boolean> isStoppedByNodeId = suspects.stream()
+                .filter(this::appearsFailed)
+                .collect(Collectors.toMap(NodeMember::nodeId, this::isStopped));
+        prefetchPolicy.selectNode(isStoppedByNodeId, System.nanoTime()).ifPresent(this::prefetchShards);
         return !suspects.isEmpty();
     }
 

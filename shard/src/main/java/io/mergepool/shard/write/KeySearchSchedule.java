@@ -29,8 +29,12 @@ public final class KeySearchSchedule {
     /** The scan rate is an exponentially weighted mean over about this time. */
     private static final Duration SCAN_RATE_WINDOW = Duration.ofSeconds(5);
 
+    /** For so long after a shard is opened, its writes wait for the recovery of its bitmaps. */
+    private static final Duration MAX_RECOVERY_WAIT = Duration.ofSeconds(10);
+
     private final HostContext context;
     private final OwnedShard shard;
+    private final long openNanos;
     private CompletableFuture<Void> search = CompletableFuture.completedFuture(null);
     private long lastSearchNanos;
     private long lastTickNanos;
@@ -39,7 +43,8 @@ public final class KeySearchSchedule {
     public KeySearchSchedule(HostContext context, OwnedShard shard) {
         this.context = context;
         this.shard = shard;
-        this.lastSearchNanos = context.loop.getNanoTime();
+        this.openNanos = context.loop.getNanoTime();
+        this.lastSearchNanos = openNanos;
         this.lastTickNanos = lastSearchNanos;
     }
 
@@ -81,7 +86,9 @@ public final class KeySearchSchedule {
 
     private void searchWrites() {
         try (ShardSnapshot snapshot = shard.getTable().acquireSnapshot()) {
-            snapshot.searchWrites();
+            if (!snapshot.isRecoveringVisibility() || context.hasElapsed(openNanos, MAX_RECOVERY_WAIT)) {
+                snapshot.searchWrites();
+            }
         }
     }
 }

@@ -17,7 +17,7 @@ public final class ConcurrencyLimit {
 
     private static final int MAX_WAITING_QUERY_COUNT = 128;
     private static final Duration MAX_QUERY_WAIT = Duration.ofMillis(500);
-    private static final Duration RETRY_AFTER = Duration.ofSeconds(2);
+    private static final Duration RETRY_AFTER = Duration.ofMillis(500);
 
     private final int permitCount;
     private final Semaphore permits;

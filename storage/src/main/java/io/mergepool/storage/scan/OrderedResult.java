@@ -39,8 +39,6 @@ final class OrderedResult extends ResultIterator {
 
     private static final int MAX_FIRST_WINDOW_ROW_COUNT = 64;
 
-    private static final ConcurrencyLimit UNRESOLVED_SCAN_LIMIT = new ConcurrencyLimit(1);
-
     /** These scans mostly wait for the object store. */
     private static final ConcurrencyLimit UNCACHED_SCAN_LIMIT = new ConcurrencyLimit(4);
 
@@ -62,7 +60,7 @@ final class OrderedResult extends ResultIterator {
         super(context.request.getRowLimit(), closeInputs);
         ScanRequest request = context.request;
         this.snapshots = snapshots;
-        this.limit = selectLimit(snapshots);
+        this.limit = isCachedAndResolved(snapshots) ? null : UNCACHED_SCAN_LIMIT;
         this.remainingBounds = KeyBounds.fromRequest(request).iterator();
         this.context = context;
         this.columnIndexes = request.getColumnIndexesList();
@@ -101,18 +99,16 @@ final class OrderedResult extends ResultIterator {
     }
 
     /** Tests the middle file of each run. */
-    private static @Nullable ConcurrencyLimit selectLimit(List<ShardSnapshot> snapshots) {
-        boolean isCached = true;
+    private static boolean isCachedAndResolved(List<ShardSnapshot> snapshots) {
         for (ShardSnapshot snapshot : snapshots) {
             for (SortedRun run : snapshot.fileSet.runs) {
                 BaseFile file = run.files.get(run.files.size() / 2);
-                if (!file.unresolvedPages.isEmpty()) {
-                    return UNRESOLVED_SCAN_LIMIT;
+                if (!file.unresolvedPages.isEmpty() || !file.prefetcher.isLocal()) {
+                    return false;
                 }
-                isCached = isCached && file.prefetcher.isLocal();
             }
         }
-        return isCached ? null : UNCACHED_SCAN_LIMIT;
+        return true;
     }
 
     private @Nullable RowBatch mergeRows(long maxRowCount) {

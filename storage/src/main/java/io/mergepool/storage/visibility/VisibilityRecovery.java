@@ -6,6 +6,7 @@ import io.mergepool.storage.file.BaseFile;
 import io.mergepool.storage.file.FileSet;
 import io.mergepool.storage.index.KeyIndexCursor;
 import io.mergepool.storage.scan.KeyBounds;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -58,12 +59,12 @@ public final class VisibilityRecovery {
                 .toList();
     }
 
-    /** Returns the dead rows of one page, relative to its start. Blocks. */
-    BitSet findDeadRows(BaseFile file, int pageIndex) {
-        KeyBounds bounds = file.getKeyBounds(pageIndex, pageIndex + 1);
+    /** Returns the dead rows of one page, relative to its start. Only those in [startRow, endRow) are complete. Blocks. */
+    BitSet findDeadRows(BaseFile file, int pageIndex, int startRow, int endRow) {
+        PageJoin join = new PageJoin(file, pageIndex, startRow, endRow);
+        KeyBounds bounds = join.readKeyBounds();
         List<BaseFile> newerFiles = findNewerFiles(file, bounds);
         newerFiles.forEach(other -> other.prefetchKeyPage(Math.max(0, other.reader.findPageOfKey(bounds.start()))));
-        PageJoin join = new PageJoin(file, pageIndex);
         join.deadRows.or(PartitionVisibility.findDroppedRows(file, pageIndex));
         if (hasVisibleTombstones(file)) {
             long[] flags = file.readLongPage(file.reader.getDeletedColumnIndex(), pageIndex);
@@ -75,29 +76,43 @@ public final class VisibilityRecovery {
         return join.deadRows;
     }
 
-    /** Finds the rows of one page that rows of other files supersede. */
+    /** Finds the rows in a range of one page that rows of other files supersede. */
     private static final class PageJoin {
         final BitSet deadRows = new BitSet();
 
         private final BaseFile file;
         private final int pageIndex;
         private final int startRow;
+        private final int endRow;
         private final SequenceReader sequences;
         private final KeyIndexCursor keys = new KeyIndexCursor();
         private final KeyIndexCursor otherKeys = new KeyIndexCursor();
 
-        PageJoin(BaseFile file, int pageIndex) {
+        PageJoin(BaseFile file, int pageIndex, int startRow, int endRow) {
             this.file = file;
             this.pageIndex = pageIndex;
-            this.startRow = file.reader.getPageStartRow(pageIndex);
+            this.startRow = startRow;
+            this.endRow = endRow;
             this.sequences = new SequenceReader(file);
+        }
+
+        /** Returns a range that has the keys of the rows and no other key of the file. That of a whole page needs no read. */
+        KeyBounds readKeyBounds() {
+            KeyBounds pageBounds = file.getKeyBounds(pageIndex, pageIndex + 1);
+            return new KeyBounds(
+                    startRow == file.reader.getPageStartRow(pageIndex) ? pageBounds.start() : readKey(startRow),
+                    endRow == file.reader.getPageStartRow(pageIndex + 1) ? pageBounds.end() : readKey(endRow));
+        }
+
+        private byte[] readKey(int rowIndex) {
+            ByteOutput key = keys.readKey(file, pageIndex, rowIndex);
+            return Arrays.copyOf(key.getData(), key.getSize());
         }
 
         /** Reads the keys of the side with fewer rows and searches them in the other. */
         void joinRows(BaseFile other, int otherStartRow, int otherEndRow) {
             SequenceReader otherSequences = new SequenceReader(other);
-            int rowCount = file.getPageRowCount(pageIndex);
-            if (otherEndRow - otherStartRow <= rowCount) {
+            if (otherEndRow - otherStartRow <= endRow - startRow) {
                 for (int otherRow = otherStartRow; otherRow < otherEndRow; otherRow++) {
                     ByteOutput key = otherKeys.readKey(other, other.reader.findPageOfRow(otherRow), otherRow);
                     int rowIndex = keys.findRowWithFilter(file, pageIndex, key.getData(), 0, key.getSize());
@@ -105,7 +120,7 @@ public final class VisibilityRecovery {
                 }
                 return;
             }
-            for (int rowIndex = startRow; rowIndex < startRow + rowCount; rowIndex++) {
+            for (int rowIndex = startRow; rowIndex < endRow; rowIndex++) {
                 ByteOutput key = keys.readKey(file, pageIndex, rowIndex);
                 int otherPage = Math.max(0, other.reader.findPageOfKey(key.getData(), 0, key.getSize()));
                 int otherRow = otherKeys.findRowWithFilter(other, otherPage, key.getData(), 0, key.getSize());
@@ -119,7 +134,7 @@ public final class VisibilityRecovery {
                     && file.isVisible(rowIndex)
                     && (other.getMinSequence() > file.metadata.getMaxSequence()
                             || otherSequences.getSequence(otherRow) > sequences.getSequence(rowIndex))) {
-                deadRows.set(rowIndex - startRow);
+                deadRows.set(rowIndex - file.reader.getPageStartRow(pageIndex));
             }
         }
     }

@@ -12,12 +12,15 @@ import io.mergepool.storage.index.KeyIndexCursor;
 import io.mergepool.storage.index.KeyResolver.SkippedSearch;
 import io.mergepool.storage.memtable.Memtable;
 import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Neither opening a shard nor a write waits for a key index that is not on the local disk. They leave the pages
  * concerned <em>unresolved</em>, and whoever reads the bits of such a page resolves it first. No lock is held meanwhile,
- * so two threads may resolve the same page.
+ * so two threads may resolve the same page. A short read instead checks only its own rows; see {@link #recoverRows}.
  */
 public final class VisibilityResolver {
     /** A reader of many pages requests the key index of this many ahead. */
@@ -43,10 +46,17 @@ public final class VisibilityResolver {
     private static final int PAGES_PER_PERMIT = 64;
     private static final ConcurrencyLimit WHOLE_FILE_LIMIT = new ConcurrencyLimit(0.75);
 
+    /** The pages of one permit. */
+    private record PageGroup(BaseFile file, int firstPage) {}
+
+    /** Those that a thread is resolving. Other threads continue with the next ones. */
+    private final Set<PageGroup> activeGroups = ConcurrentHashMap.newKeySet();
+
     /** The end of the change log. */
     private SnapshotStart snapshotStart;
 
     private int unresolvedPageCount;
+    private int unrecoveredPageCount;
 
     /** Has the rows of all deferred writes: an install resolves every page before it removes rows. */
     private @Nullable Memtable memtable;
@@ -83,9 +93,27 @@ public final class VisibilityResolver {
         for (BaseFile file : newRecovery.listStaleFiles()) {
             recovery = newRecovery;
             for (int pageIndex = 0; pageIndex < file.reader.getPageCount(); pageIndex++) {
-                getOrAddPage(file, pageIndex).needsRecovery = true;
+                requireRecovery(file, pageIndex);
             }
         }
+    }
+
+    private synchronized void requireRecovery(BaseFile file, int pageIndex) {
+        UnresolvedPages.Page page = getOrAddPage(file, pageIndex);
+        setNeedsRecovery(page, page.failureCause == null);
+    }
+
+    private synchronized void setNeedsRecovery(UnresolvedPages.Page page, boolean needsRecovery) {
+        unrecoveredPageCount += (needsRecovery ? 1 : 0) - (page.needsRecovery ? 1 : 0);
+        page.needsRecovery = needsRecovery;
+    }
+
+    /**
+     * Returns whether a page has not been compared with the shard's other files yet. A search of writes should wait for that, because it
+     * would defer each write to such a page, which costs several times as much.
+     */
+    public synchronized boolean isRecovering() {
+        return unrecoveredPageCount > 0;
     }
 
     public synchronized SnapshotStart getSnapshotStart() {
@@ -105,11 +133,11 @@ public final class VisibilityResolver {
             for (int pageIndex = 0; pageIndex < file.reader.getPageCount(); pageIndex++) {
                 UnresolvedPages.Page page = original.unresolvedPages.findPage(pageIndex);
                 if (page != null) {
-                    wasRecovered &= !page.needsRecovery || page.failureCause != null;
+                    wasRecovered &= !page.needsRecovery;
                     target.copyPage(file, pageIndex, page, rows);
                 }
                 if (hasNewTombstone) {
-                    target.getOrAddPage(file, pageIndex).needsRecovery = true;
+                    target.requireRecovery(file, pageIndex);
                 }
             }
             Long coveredSequence = wasRecovered
@@ -132,7 +160,7 @@ public final class VisibilityResolver {
             return;
         }
         if (original.needsRecovery) {
-            getOrAddPage(file, pageIndex).needsRecovery = true;
+            requireRecovery(file, pageIndex);
         }
         for (int writeIndex = original.appliedWriteCount; writeIndex < original.writeCount; writeIndex++) {
             long sequence = original.getSequence(writeIndex, rows.lastSequence);
@@ -196,22 +224,63 @@ public final class VisibilityResolver {
                 .filter(file -> !file.unresolvedPages.isEmpty())
                 .sorted(Comparator.comparingLong(file -> file.metadata.getSizeBytes()))
                 .toList();
+        List<PageGroup> skippedGroups = new ArrayList<>();
         for (BaseFile file : unresolvedFiles) {
-            int pageCount = file.reader.getPageCount();
-            for (int firstPage = 0; firstPage < pageCount; firstPage += PAGES_PER_PERMIT) {
-                int endPage = Math.min(pageCount, firstPage + PAGES_PER_PERMIT);
-                if (IntStream.range(firstPage, endPage).noneMatch(file.unresolvedPages::containsPage)) {
+            for (int firstPage = 0; firstPage < file.reader.getPageCount(); firstPage += PAGES_PER_PERMIT) {
+                PageGroup group = new PageGroup(file, firstPage);
+                if (!activeGroups.add(group)) {
+                    skippedGroups.add(group);
                     continue;
                 }
-                WHOLE_FILE_LIMIT.acquirePermit();
                 try {
-                    stepListener.run();
-                    visitPages(file, firstPage, endPage, READAHEAD_PAGE_COUNT, lastSequence, visitor);
+                    visitGroup(group, lastSequence, stepListener, visitor);
                 } finally {
-                    WHOLE_FILE_LIMIT.releasePermit();
+                    activeGroups.remove(group);
                 }
             }
         }
+        skippedGroups.forEach(group -> visitGroup(group, lastSequence, stepListener, visitor));
+    }
+
+    private void visitGroup(
+            PageGroup group, long lastSequence, Runnable stepListener, ObjIntConsumer<BaseFile> visitor) {
+        int endPage = Math.min(group.file.reader.getPageCount(), group.firstPage + PAGES_PER_PERMIT);
+        if (IntStream.range(group.firstPage, endPage).noneMatch(group.file.unresolvedPages::containsPage)) {
+            return;
+        }
+        WHOLE_FILE_LIMIT.acquirePermit();
+        try {
+            stepListener.run();
+            visitPages(group.file, group.firstPage, endPage, READAHEAD_PAGE_COUNT, lastSequence, visitor);
+        } finally {
+            WHOLE_FILE_LIMIT.releasePermit();
+        }
+    }
+
+    /**
+     * Hides those of the rows [startRow, endRow) that were dead when the shard was opened. Their pages stay unresolved, so the caller must
+     * also compare the rows with the memtable. Blocks.
+     */
+    public void recoverRows(BaseFile file, int startRow, int endRow) {
+        for (int firstRow = startRow, nextRow; firstRow < endRow; firstRow = nextRow) {
+            int pageIndex = file.reader.findPageOfRow(firstRow);
+            nextRow = Math.min(endRow, file.reader.getPageStartRow(pageIndex + 1));
+            UnresolvedPages.Page page = file.unresolvedPages.findPage(pageIndex);
+            VisibilityRecovery pageRecovery = page == null ? null : findRecovery(page);
+            if (pageRecovery != null) {
+                hideRecoveredRows(file, pageIndex, pageRecovery.findDeadRows(file, pageIndex, firstRow, nextRow));
+            }
+        }
+    }
+
+    /** Returns null if {@code page} needs no recovery, and fails if it was given up. */
+    private synchronized @Nullable VisibilityRecovery findRecovery(UnresolvedPages.Page page) {
+        if (page.failureCause != null) {
+            throw new MergepoolException(
+                    ErrorCode.CORRUPT_DATA,
+                    page.failureCause + ". After restoring the file, restart or drain the shard's owner");
+        }
+        return page.needsRecovery ? recovery : null;
     }
 
     /** Like {@link #resolveFiles}, for the rows [startRow, endRow) of one file. */
@@ -283,12 +352,7 @@ public final class VisibilityResolver {
         long[] sequences;
         int startWriteIndex;
         synchronized (this) {
-            if (page.failureCause != null) {
-                throw new MergepoolException(
-                        ErrorCode.CORRUPT_DATA,
-                        page.failureCause + ". After restoring the file, restart or drain the shard's owner");
-            }
-            pageRecovery = page.needsRecovery ? recovery : null;
+            pageRecovery = findRecovery(page);
             rows = memtable;
             startWriteIndex = page.appliedWriteCount;
             sequences = new long[Math.clamp((long) endWriteIndex - startWriteIndex, 0, MAX_SLICE_WRITE_COUNT)];
@@ -296,7 +360,11 @@ public final class VisibilityResolver {
                     sequences, index -> page.getSequence(startWriteIndex + index, requireNonNull(rows).lastSequence));
         }
         if (pageRecovery != null) {
-            hideRecoveredRows(file, pageIndex, pageRecovery.findDeadRows(file, pageIndex));
+            int startRow = file.reader.getPageStartRow(pageIndex);
+            hideRecoveredRows(
+                    file,
+                    pageIndex,
+                    pageRecovery.findDeadRows(file, pageIndex, startRow, startRow + file.getPageRowCount(pageIndex)));
         }
         int writeCount = startWriteIndex;
         if (sequences.length > 0) {
@@ -343,7 +411,7 @@ public final class VisibilityResolver {
     }
 
     private synchronized void finishPage(BaseFile file, int pageIndex, UnresolvedPages.Page page, int writeCount) {
-        page.needsRecovery = false;
+        setNeedsRecovery(page, false);
         page.appliedWriteCount = Math.max(page.appliedWriteCount, writeCount);
         if (page.failureCause == null
                 && page.appliedWriteCount == page.writeCount
@@ -356,6 +424,7 @@ public final class VisibilityResolver {
         UnresolvedPages.Page page = file.unresolvedPages.findPage(pageIndex);
         if (page != null && page.failureCause == null) {
             page.failureCause = cause;
+            setNeedsRecovery(page, false);
             countFinishedPage();
         }
     }
