@@ -132,6 +132,8 @@ class CallMemoryTest {
                 .getTicket();
         FlightStream result = server.flightClient.getStream(ticket, SqlServerFixture.createHeaders("acme"));
         SqlServerFixture.waitUntil(() -> memory.getReservedBytes(MemoryUse.NETWORK) > MIB / 4);
+        // The client's buffers fill meanwhile. Before that, the next message would be refused instead.
+        Thread.sleep(2000);
 
         List<MemoryReservation> otherMessages = IntStream.range(0, 96)
                 .mapToObj(index -> memory.createReservation("other" + index, MemoryUse.NETWORK))

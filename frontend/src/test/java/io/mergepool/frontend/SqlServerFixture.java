@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.Any;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
+import io.mergepool.common.CallerLookup;
+import io.mergepool.common.GrpcServers;
+import io.mergepool.common.ListenerOptions;
+import io.mergepool.common.TlsSettings;
 import io.mergepool.frontend.flight.CallMemory;
 import io.mergepool.frontend.flight.RowCountTickets;
 import io.mergepool.frontend.migration.LegacyStatements;
@@ -69,7 +73,11 @@ final class SqlServerFixture implements AutoCloseable {
         queries = new InMemoryQueryRunner(warehouse::readRows, memory);
         service = new FlightSqlService(
                 warehouse, queries, new LegacyStatements(new InMemoryObjectStore(), "statements/"), limits, memory);
-        server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+        server = GrpcServers.configureBuilder(
+                        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)),
+                        new ListenerOptions(),
+                        TlsSettings.DISABLED,
+                        CallerLookup.TRUSTED)
                 .maxInboundMessageSize(SqlLimits.MAX_WRITE_BYTES)
                 .intercept(new RowCountTickets())
                 .addService(service)

@@ -80,8 +80,7 @@ class QueryInFlightTest {
     @Test
     void smallResultNeedsNoOwnerAfterItsFirstBatch() {
         readFirstBatch(550);
-        EngineGroup.waitUntil(() -> group.members.getLast().countQueries() == 0);
-        group.members.getLast().engine.close();
+        group.members.forEach(member -> member.engine.close());
 
         checkRemainingRows();
     }

@@ -206,7 +206,8 @@ class TableMemoryTest {
     @Test
     void revokesTheNewestSnapshotsWhenTheirOverlaysExceedTheirLimit() {
         TableSchema schema = createSchema(0);
-        int rowCount = 1 << 17;
+        // An overlay of 80 KiB, at one bit for each row.
+        int rowCount = 5 << 17;
         RowBatch rows = createRows(schema, 1, rowCount, _ -> "");
         SnapshotTracker tracker = new SnapshotTracker(new MemoryManager(2 * MIB, MIB, _ -> {}));
         List<ShardSnapshot> snapshots = new ArrayList<>();
