@@ -16,5 +16,5 @@ on saturated CPUs, which takes 10 to 20 s. It also missed the timeout twice on t
 After the change, `bin/test` passed on the two-core machine where it had failed, in 18 min 53 s, with a drain of 16.6 s
 (10.9 s from `bin/mergepool`). That is one run, with the dependencies already downloaded and without Chromium and `promtool`.
 
-A loaded CI run of `smoke.json` once ended without an executor after the pool's outage, and its logs were lost. Beside another cluster on three CPUs, one of two runs likewise
-missed the drain timeout: the schedulers listened 14 s after their kill, and the first executor 7 s later. No process was stuck, but it is unproven that the CI run had this cause.
+A loaded CI run of `smoke.json` once ended without an executor after the pool's outage, and its logs were lost. Beside another cluster on three CPUs, two of three runs
+missed the drain timeout. In the one examined, the schedulers listened 14 s after their kill, and the first executor 7 s later. No process was stuck, but it is unproven that the CI run had this cause.
