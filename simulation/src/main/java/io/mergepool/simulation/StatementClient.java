@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
+import io.mergepool.common.ErrorCode;
+import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.protocol.CommitOutcome;
@@ -29,6 +31,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -48,6 +52,7 @@ final class StatementClient implements Client {
     }
 
     private static final int MAX_PENDING_REQUEST_COUNT = 6;
+    private static final int MAX_RUNNING_ATTEMPT_COUNT = 2;
     private static final int DAY_COUNT = 3;
     private static final int MAX_VERSION_LAG = 8;
 
@@ -60,6 +65,7 @@ final class StatementClient implements Client {
     private final double statementProbability;
     private final double dropProbability;
     private final double bulkProbability;
+    private final boolean hasFrequentBulkCommits;
     private final List<Runnable> repeats = new ArrayList<>();
     /** By table id, with the columns whose addition is acknowledged. */
     private final Map<Long, TestTable> tablesById = new HashMap<>();
@@ -76,6 +82,7 @@ final class StatementClient implements Client {
         this.simulator = cluster.simulator;
         this.process = new SimulatedProcess(simulator, "client");
         this.shards = shards;
+        this.hasFrequentBulkCommits = hasFrequentBulkCommits;
         this.history = new StatementHistory(simulator, cluster.table.schema().versioning() != null);
         int usedIdsPerDay = simulator.drawElement(List.of(1, 3, 8));
         this.ids = LongStream.range(0, DAY_COUNT * TestTable.IDS_PER_DAY)
@@ -249,13 +256,13 @@ final class StatementClient implements Client {
             Runnable acknowledgementHandler) {
         sendRequest(
                 requestNumber,
-                node -> {
+                (node, cancellationCheck) -> {
                     CommitRequest.Builder request = requestFactory.apply(node);
                     request.getRecordBuilder().setOutcome(outcome);
                     if (request.getWritesCount() > 0 && simulator.drawBoolean(bulkProbability / 3)) {
                         simulator.recordEvent("blind bulk commit sent", "");
                         return node.writer.commitBulkRows(
-                                cluster.homeStreams.applyAsInt(shards.getFirst()), request.build(), () -> {});
+                                cluster.homeStreams.applyAsInt(shards.getFirst()), request.build(), cancellationCheck);
                     }
                     return node.editor.commitRequest(shards.getFirst(), request);
                 },
@@ -279,7 +286,7 @@ final class StatementClient implements Client {
         pendingStatementCount++;
         sendRequest(
                 requestNumber,
-                node -> {
+                (node, cancellationCheck) -> {
                     Consumer<Snapshot> queryHandler = history.beginQuery();
                     SimulatedStatement.Planner planner = (tables, position, rowsByShard) -> {
                         Snapshot snapshot = new Snapshot(position, rowsByShard);
@@ -308,6 +315,7 @@ final class StatementClient implements Client {
                                     kind == StatementKind.INSERT,
                                     createRequestId(requestNumber),
                                     planner)
+                            .setCancellationCheck(cancellationCheck)
                             .setUsesBulkCommit(simulator.drawBoolean(bulkProbability));
                     return (simulator.drawBoolean(0.1) ? statement.useTransactionPolicy() : statement)
                             .executeStatement(simulator.drawMillis(0, maxEvaluationMillis));
@@ -347,19 +355,41 @@ final class StatementClient implements Client {
                 .toList();
     }
 
+    /**
+     * Returns whether the client waits for slow attempts, and cancels those of an acknowledged request. Otherwise it starts one after
+     * each call timeout, which is faster than bulk commits can end.
+     */
+    private boolean limitsAttempts() {
+        return isStopping || hasFrequentBulkCommits;
+    }
+
+    /** @param attempt gets a check that throws once the attempt is cancelled */
     private void sendRequest(
             long requestNumber,
-            Function<SimulatedNode, CompletableFuture<CommitOutcome>> attempt,
+            BiFunction<SimulatedNode, Runnable, CompletableFuture<CommitOutcome>> attempt,
             Runnable acknowledgementHandler) {
-        Supplier<CompletableFuture<CommitOutcome>> call = () -> cluster.callAnyNode(
-                process,
-                node -> attempt.apply(node).whenComplete((outcome, error) -> {
-                    if (error == null) {
-                        simulator.runCheck(() -> history.confirmOutcome(requestNumber, outcome));
-                    } else {
-                        checkError(node, HostContext.unwrapError(error));
-                    }
-                }));
+        CompletableFuture<CommitOutcome> acknowledgement = new CompletableFuture<>();
+        List<SimulatedProcess> attemptProcesses = new ArrayList<>();
+        Supplier<CompletableFuture<CommitOutcome>> call = () -> cluster.callAnyNode(process, node -> {
+            boolean isRepeat = acknowledgement.isDone();
+            attemptProcesses.add(node.process);
+            Runnable cancellationCheck = () -> {
+                if (limitsAttempts() && acknowledgement.isDone() && (isStopping || !isRepeat)) {
+                    throw new MergepoolException(ErrorCode.UNAVAILABLE, "The client has cancelled the attempt");
+                }
+            };
+            return attempt.apply(node, cancellationCheck).whenComplete((outcome, error) -> {
+                attemptProcesses.remove(node.process);
+                if (error != null) {
+                    checkError(node, HostContext.unwrapError(error));
+                    return;
+                }
+                simulator.runCheck(() -> history.confirmOutcome(requestNumber, outcome));
+                if (limitsAttempts()) {
+                    acknowledgement.complete(outcome);
+                }
+            });
+        });
         repeats.add(() -> {
             var _ = call.get();
         });
@@ -367,10 +397,23 @@ final class StatementClient implements Client {
             process.schedule(simulator.drawMillis(0, 50), repeats.getLast());
         }
         pendingRequestCount++;
-        var _ = repeatCall(call, _ -> {
+        var _ = acknowledgement.thenRun(() -> {
             pendingRequestCount--;
             acknowledgementHandler.run();
         });
+        var _ = repeatCall(
+                () -> {
+                    if (acknowledgement.isDone()) {
+                        return acknowledgement;
+                    }
+                    long runningCount = attemptProcesses.stream()
+                            .filter(SimulatedProcess::isAlive)
+                            .count();
+                    return limitsAttempts() && runningCount >= MAX_RUNNING_ATTEMPT_COUNT
+                            ? CompletableFuture.failedFuture(new TimeoutException())
+                            : call.get();
+                },
+                acknowledgement::complete);
     }
 
     private <T> CompletableFuture<Void> repeatCall(Supplier<CompletableFuture<T>> call, Consumer<T> resultHandler) {
