@@ -97,6 +97,22 @@ class AtomicAdmissionTest {
         assertRowCounts(1, 900);
     }
 
+    /** A leader that cannot read its record may have been replaced, and then does not know which requests are committed. */
+    @DetectsRemoval(SafetyRule.OWNER_REFUSAL_NEEDS_LEADER_LEASE)
+    void holdsRefusalOfOwnerUntilLeaseIsConfirmed() {
+        simulator.waitForResult(commitRows(1, 900));
+        script.cluster.bucket.setFaultScript(request ->
+                LogDamage.isRecordKey(request.key()) ? SimulatedBucket.Fault.HOLD : SimulatedBucket.Fault.NONE);
+        simulator.advanceTime(Duration.ofMillis(1700));
+
+        CompletableFuture<CommitOutcome> commit = commitRows(10, 100);
+        simulator.advanceTime(Duration.ofMillis(300));
+
+        assertThat(commit).isNotDone();
+        script.cluster.bucket.releaseHeldRequests();
+        assertFails(commit, ErrorCode.RETRY_LATER);
+    }
+
     /** The simulator fails if the local owner and the leader exchange the demand and its grant without any delay. */
     @Test
     void repeatsNoDemandOfRecordWhoseRefusalWaitsForStore() {

@@ -51,6 +51,7 @@ final class CommitAdmission implements StatementAdmission.Calls {
     private final CreditPolicy credits;
     private final WaitingCommits waitingCommits;
     private final OwnerDemands demands;
+    private final LeaderLease lease;
     private final OpenBulkCommits bulkCommits;
     private final CommitRetries retries;
     private long lastDemandId;
@@ -61,7 +62,9 @@ final class CommitAdmission implements StatementAdmission.Calls {
             SlotPipeline pipeline,
             DeduplicationIndex index,
             CatalogAdmission catalog,
-            OwnerDemands demands) {
+            OwnerDemands demands,
+            LeaderLease lease) {
+        this.lease = lease;
         this.term = term;
         this.shards = shards;
         this.pipeline = pipeline;
@@ -420,8 +423,7 @@ final class CommitAdmission implements StatementAdmission.Calls {
         for (DemandAnswer answer : fetch.getAnswersList()) {
             PendingCommit commit = waitingCommits.findCommit(answer.getDemandId());
             if (commit != null && answer.hasRefusal()) {
-
-                refuseCommit(commit, answer.getRefusal());
+                forwardRefusal(commit, answer.getRefusal());
             } else if (commit != null) {
                 commit.addGrants(answer.getGrantsList());
                 retries.requestRetry(commit);
@@ -436,6 +438,19 @@ final class CommitAdmission implements StatementAdmission.Calls {
             retries.runRetries();
         }
         demands.finishFetch(ownerId, response);
+    }
+
+    /** If this leader has been replaced, {@code commit} may repeat a request that its successor has logged. */
+    private void forwardRefusal(PendingCommit commit, CommitRefusal refusal) {
+        if (SafetyRule.OWNER_REFUSAL_NEEDS_LEADER_LEASE.isRemoved()) {
+            refuseCommit(commit, refusal);
+            return;
+        }
+        if (SafetyRule.REFUSED_RECORD_IS_NEVER_LOGGED.isEnforced()) {
+            stopWaiting(commit);
+        }
+        demands.removeDemands(commit);
+        lease.runWhenConfirmed(() -> refuseCommit(commit, refusal));
     }
 
     /** Call it directly after an OPEN entry of {@code id}. */

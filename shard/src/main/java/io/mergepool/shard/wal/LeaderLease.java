@@ -7,6 +7,8 @@ import io.mergepool.shard.HostContext;
 import io.mergepool.shard.ownership.NodeMember;
 import io.mergepool.store.SendTime;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class LeaderLease {
     private record Renewal(long number, SendTime sendTime) {}
+
+    private record UnconfirmedTask(long earlierRenewalCount, Runnable task) {}
 
     /** Covers the difference between two clocks' rates. */
     private static final double SUCCESSOR_WAIT_FACTOR = 1.1;
@@ -43,6 +47,9 @@ final class LeaderLease {
     private final Duration extendedDuration;
     private final Runnable renewalListener;
     private final LeaseWitnesses witnesses;
+    /** {@link InboundRecords} bounds the records that they answer. */
+    private final Deque<UnconfirmedTask> unconfirmedTasks = new ArrayDeque<>();
+
     private @Nullable Renewal lastRenewal;
     private long sentRenewalCount;
     private long lastLatencyNanos;
@@ -56,8 +63,11 @@ final class LeaderLease {
         this.term = term;
         this.duration = term.configuration.getLeaderLease();
         this.extendedDuration = duration.multipliedBy(EXTENSION_FACTOR);
-        this.renewalListener = renewalListener;
-        this.witnesses = new LeaseWitnesses(term, localWitness, members, renewalListener);
+        this.renewalListener = () -> {
+            runConfirmedTasks();
+            renewalListener.run();
+        };
+        this.witnesses = new LeaseWitnesses(term, localWitness, members, this.renewalListener);
         lastSendNanos = term.loop.getNanoTime();
         lastResponseNanos = lastSendNanos;
         lastUseNanos = lastSendNanos;
@@ -102,6 +112,20 @@ final class LeaderLease {
             renewLease();
         }
         return false;
+    }
+
+    /** Runs {@code task} once no later leader can have acknowledged a write before this call, which is usually at once. */
+    void runWhenConfirmed(Runnable task) {
+        recordUse();
+        unconfirmedTasks.add(new UnconfirmedTask(sentRenewalCount, task));
+        runConfirmedTasks();
+    }
+
+    private void runConfirmedTasks() {
+        while (!unconfirmedTasks.isEmpty()
+                && confirmRead(unconfirmedTasks.getFirst().earlierRenewalCount())) {
+            unconfirmedTasks.removeFirst().task().run();
+        }
     }
 
     private boolean isValid() {

@@ -172,7 +172,8 @@ final class StreamLeader {
                 pipeline,
                 index,
                 new CatalogAdmission(term, catalog, pipeline, new TableEditLogger(term, shards, pipeline)),
-                new OwnerDemands(term, localDemandListener));
+                new OwnerDemands(term, localDemandListener),
+                lease);
         previousAccesses.or(recovered::accessHistory).ifPresent(commits.statements.conflicts::restoreHistory);
         previousAccesses = Optional.empty();
         StreamAdmission admission = new StreamAdmission(term, shards, pipeline, commits);
