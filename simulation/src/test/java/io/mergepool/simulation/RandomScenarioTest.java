@@ -16,6 +16,8 @@ class RandomScenarioTest {
     /** Each change of the product gives the seeds other traces, so a rare event may need more of them. */
     private static final int MAX_SEED_COUNT = 600;
 
+    private static final int BULK_SEED_COUNT = 20;
+
     private static final Set<String> EXPECTED_EVENT_KINDS = Set.of(
             "install",
             "direct append acknowledged",
@@ -63,6 +65,14 @@ class RandomScenarioTest {
             }
         }
         assertThat(eventKinds).containsAll(EXPECTED_EVENT_KINDS);
+    }
+
+    @Test
+    void keepsInvariantsWithFrequentBulkCommits() {
+        SeedRun run = SeedRun.runSeeds(-BULK_SEED_COUNT, BULK_SEED_COUNT, 1, 1);
+
+        assertThat(run.errorsBySeed).isEmpty();
+        assertThat(run.eventCounts).containsKey("bulk commit applied");
     }
 
     @Test
