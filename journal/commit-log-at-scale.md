@@ -52,7 +52,7 @@ are missing for it. Nothing was changed for either, and **the pass is on larger 
 In the last run the power losses hit the log leader and the blob leader. Its longest gaps in the rows of this table were 3.4 and 4.4 s, 1.5 and 10.5 s, 1.2 and 1.2 s,
 and 42.8 and 50.2 s.
 
-### The write gap after an outage of all servers (open)
+### The write gap after an outage of all servers
 
 The last run reproduced the local gap of 11 s. Times are in seconds after the power loss.
 
@@ -70,7 +70,7 @@ it into two gaps, and the checker applies the limit for no fault to the second. 
 0.8 s before the first query.
 
 Refusing the early writes would pass the check and help no client. Letting the leader use the old room until a new owner has replayed would close the gap, but
-changes admission, and was not built.
+changes admission, and was built [later](bugs/writes-stall-again-after-outage.md).
 
 ## 2. One tenant on 48 nodes
 

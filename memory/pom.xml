@@ -14,5 +14,9 @@
       <groupId>io.mergepool</groupId>
       <artifactId>mergepool-common</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.mergepool</groupId>
+      <artifactId>mergepool-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -12,4 +12,7 @@ Neither limit had a queue: a refused write kept no claim, so smaller ones took w
 
 **Cost.** Small writes of that tenant are refused for the time of a merge and a retry, or for up to 5 s if the large one is abandoned.
 
+**Open.** The heap's share has no such claim, and none was tried: an ingest reserves its memory piece by piece, so its size is not known when it is refused.
+`MemoryManagerTest.admitsLargeIngestBesideSmallOnesThatRefillTheShare` is an expected failure.
+
 **Test.** `BacklogTest.admitsLargeWriteBesideSmallOnesThatRefillTheShare` and `endsClaimOfRefusedWriteWithItsRetriesOrWithMerges`.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -62,6 +63,23 @@ class MemoryManagerTest {
                 ErrorCode.RETRY_LATER,
                 "Tenant large is at its share");
         manager.createReservation("small", MemoryUse.STATEMENT).reserveBytes(200 * MIB);
+    }
+
+    @Test
+    @ExpectedFailure("A refused request keeps no claim to the memory that its tenant's other requests release")
+    void admitsLargeIngestBesideSmallOnesThatRefillTheShare() {
+        Queue<MemoryReservation> smallRequests = new ArrayDeque<>();
+        boolean isAdmitted = false;
+        for (int attemptIndex = 0; attemptIndex < 100 && !isAdmitted; attemptIndex++) {
+            MemoryReservation small = manager.createReservation("shop", MemoryUse.INGEST);
+            for (; small.tryReserveBytes(4 * MIB); small = manager.createReservation("shop", MemoryUse.INGEST)) {
+                smallRequests.add(small);
+            }
+            smallRequests.remove().close();
+            isAdmitted = manager.createReservation("shop", MemoryUse.INGEST).tryReserveBytes(50 * MIB);
+        }
+
+        assertThat(isAdmitted).isTrue();
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.mergepool.common.MergepoolException;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatchBuilder;
+import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.JobStatus;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.write.BacklogBound;
@@ -66,6 +67,33 @@ class BacklogIsolationTest {
         script.beginQueuedJob().installResult();
         script.upsertRows(2, oversizedKeys);
         script.verifyRows();
+    }
+
+    /** The backlog counts each added column for every row of the open chunk, to which the next write would add it. */
+    @Test
+    void admitsIdleTenantAfterAddedColumnsExceedBound() {
+        ScriptedCluster script = new ScriptedCluster(new BacklogBound(1_000_000, 1 << 20, 10_000));
+        script.createShard(OTHER_SHARD, "neighbor");
+        ShardId idleShard = ShardId.newBuilder().setTableId(3).build();
+        script.createShard(idleShard, "idle");
+        script.createTable();
+        writeOtherShard(script, 2000);
+        script.upsertRows(1, LongStream.range(0, 2000).toArray());
+        TableEditor editor = script.owner.editor;
+        for (int index = 0; index < 80; index++) {
+            CommitRequest.Builder request = editor.createColumnAddition(
+                    SHARD, script.cluster.table.addColumn(), script.owner.writer.createRequestId());
+            request.getCatalogEditBuilder()
+                    .getAddColumnBuilder()
+                    .getColumnBuilder()
+                    .setName("added_" + index);
+            script.simulator.waitForResult(editor.commitRequest(SHARD, request));
+        }
+        script.simulator.advanceTime(Duration.ofSeconds(2));
+        assertThat(script.owner.getStatus().getBacklogBytes()).isGreaterThan(1 << 20);
+
+        script.simulator.waitForResult(
+                script.owner.writer.writeRows(idleShard, BatchCodec.encode(script.createUpserts(1, 1)), null));
     }
 
     /** The tenant's rows are below every threshold, and their age would start a flush only after 3 s. */

@@ -93,7 +93,7 @@ public final class ShareLimit {
         }
         total = total.addSize(change);
         cappedTotal = cappedTotal.addSize(next.limitSize(cap)).subtractSize(previous.limitSize(cap));
-        mayCapRise = !cap.equals(maxShare);
+        mayCapRise |= !cap.equals(maxShare) && !previous.limitSize(next).equals(previous);
     }
 
     /** Lowers the cap if the additions before the next judgement, which admission has not judged, exceed the limit. */
