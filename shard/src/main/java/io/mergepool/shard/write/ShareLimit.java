@@ -20,8 +20,8 @@ public final class ShareLimit {
 
     private static final double MIN_SHARE_FRACTION = 1.0 / 8192;
 
-    /** Less than what two tenants leave one after the other, or twelve together. */
-    private static final double MIN_SHARE_RESERVE_FRACTION = 1.0 / 512;
+    /** Less than what a further tenant leaves beside twelve full ones. More than two minimum shares may exceed the limit. */
+    private static final double MIN_SHARE_RESERVE_FRACTION = 1.0 / 4096;
 
     private final List<Unit> units;
     private final long minMetadataBytes;
@@ -152,8 +152,8 @@ public final class ShareLimit {
     /** Writes within the shares never lower the cap, so they cannot make room for each other. */
     private long computeCap(Unit unit) {
         long currentCap = cap.getAmount(unit);
-        boolean isExceeded =
-                hasOversizedWrite || (hasInheritedBacklog && total.getAmount(unit) > limit.getAmount(unit));
+        double maxWrittenAmount = limit.getAmount(unit) * (1 + MIN_SHARE_FRACTION * sizesByTenant.size());
+        boolean isExceeded = hasOversizedWrite || (hasInheritedBacklog && total.getAmount(unit) > maxWrittenAmount);
         if (isExceeded && unit != Unit.METADATA) {
             return computeLargestShare(unit);
         }
