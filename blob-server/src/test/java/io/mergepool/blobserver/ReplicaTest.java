@@ -164,8 +164,7 @@ final class ReplicaTest {
     void reportsNoDamageWhileHolderIsDown() throws IOException {
         cluster.startAll().stopServer(2);
         connectTo(0).put("key", BODY).join();
-        cluster.startServer(2);
-        cluster.stopServer(1);
+        cluster.startAll().stopServer(1);
         flipByte(0);
         ObjectStore store = connectTo(0);
         store.getAttributes("key").join();
