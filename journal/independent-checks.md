@@ -22,7 +22,7 @@ No check has yet covered the inference of date parameters, the leader's fair que
 
 Seen once or read, and not reproduced.
 
-- A quiet tenant's one-row writes were refused for backlog during another's large ingests with node faults. [Its probable cause](bugs/takeover-stops-idle-tenant.md) is fixed.
+- A quiet tenant's one-row writes were refused for backlog during another's large ingests with node faults. [Reproduced since, and rarer](bugs/takeover-stops-idle-tenant.md).
 - 150 `ADD COLUMN`s on 300 shards with a backlog raised it to twice the byte bound. [Explained](bugs/added-columns-raise-backlog.md) since.
 - One sample of `bench extremes` had 42% of the heap unreserved, 3 s after a `DROP TABLE`.
 - A paused node answered `SELECT 1` on an open connection after the leader had refused its token.

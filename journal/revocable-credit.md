@@ -27,6 +27,15 @@ a quiet shard had credit for 0.3 / N of the headroom among N shards.
 - A leader confirmed a lower room before its slot was stored, and then died. Its successor used the former room, which the owner had given to another stream. A response now says when that is possible.
 - The leader kept the overcommit as a list of its own slots, so a new leader told the owner that none was in flight. It is now the shard's total minus what the owner has received.
 
+## Scaled-down sale
+
+Three nodes on six shared CPUs took 12,000 rows/s, and the busiest was killed at the peak. Latencies on those CPUs are noise. Each cell is one run, and no answer was wrong.
+
+| Row bound | Refused writes before | After |
+|---|---|---|
+| 60,000 | 0 | 0 |
+| 36,000 | 683; 6 | 8 |
+
 ## Open
 
 - A stream whose leader is unreachable keeps its part. Writes of other streams that need it wait, and are not refused.

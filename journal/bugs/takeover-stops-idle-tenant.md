@@ -11,4 +11,8 @@ Tenants that fill their shares one after the other also leave only a 17th each t
 **Fix.** `ShareLimit` has the rule for every limit. After a takeover or an oversized write, the largest tenants count with the share at which they would have been
 refused. Every tenant has a minimum share. [The design](../backlog-shares.md) has the options.
 
+**Open.** With a working pool, two tenants sent ingests of 45,000 and 60,000 rows to three overloaded nodes with a bound of 60,000, and one node was killed. A third tenant's one-row writes were refused 19 times in 212 before the fix,
+and 2 to 7 times in about 300 after it. Some refusals came at a backlog of 9% of the limit, so reserved rows had filled it. The likely cause, not verified: a large write's first reservation counts beside the rows that the leader logged under the
+former room, until its second judgement. `DemandResponder` could release all such reservations before it judges any demand. No test shows this.
+
 **Test.** `SharePropertyTest`. Each of its three properties fails without its part of the rule.

@@ -176,6 +176,8 @@ final class DemandResponder {
                         && shardDemand.hasBulk()
                         && headroom.getBulkPreparer().hasSuspendedFlushes();
                 if (headroom == null || !(isBeingPrepared || headroom.canAnswerDemand())) {
+                    // Beside the rows that arrive meanwhile, it could leave no share for other tenants.
+                    removeReservations(reservations, listPendingReservations(reservations));
                     return;
                 }
                 if (shardDemand.hasBulk()) {
