@@ -269,11 +269,16 @@ final class DmlExecution {
     static void releasePriority(Session session, ConflictPolicy policy) {
         policy.createRelease()
                 .ifPresent(release -> Context.ROOT.run(() -> {
-                    var _ = session.warehouse()
-                            .commitRecord(
-                                    List.of(),
-                                    null,
-                                    createRequest(0).setReadSet(release).build());
+                    try {
+                        var _ = session.warehouse()
+                                .commitRecord(
+                                        List.of(),
+                                        null,
+                                        createRequest(0).setReadSet(release).build());
+                    } catch (MergepoolException error) {
+                        // It must not replace the statement's own error or result.
+                        LOGGER.debug("Cannot release the priority of a statement", error);
+                    }
                 }));
     }
 
