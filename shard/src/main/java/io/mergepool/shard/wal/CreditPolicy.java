@@ -110,7 +110,7 @@ final class CreditPolicy {
 
         /** Call it for each batch of a record that is logged. */
         void recordLoggedBatch(StreamShard shard, ShardBatch batch, boolean hasGrant) {
-            if (batch.getRowCount() == 0) {
+            if (batch.getRowCount() == 0 || SafetyRule.OVERCOMMIT_FITS_IN_ROOM.isRemoved()) {
                 return;
             }
             ShardRoom room = shard.room;
