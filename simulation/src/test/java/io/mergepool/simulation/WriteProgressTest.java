@@ -37,7 +37,7 @@ class WriteProgressTest {
 
         loops.awaitProgress();
 
-        assertThat(loops.getMaxLatency(Kind.FEED)).isLessThan(Duration.ofSeconds(2));
+        assertThat(loops.getMaxLatency(Kind.FEED)).isLessThan(Duration.ofSeconds(1));
         loops.checkHistory();
     }
 

@@ -172,6 +172,20 @@ class WriteQueueTest extends BulkScenario {
         assertConflict(() -> simulator.waitForResult(statement.commitRequest(request)));
     }
 
+    @DetectsRemoval(SafetyRule.REPEAT_GETS_NO_BEGIN_RECORD)
+    void repeatOfBulkIngestNeedsNoPool() {
+        Bulk first = new Bulk(script.owner).stageUpserts(2, 1);
+        Bulk repeat = new Bulk(script.owner).stageUpserts(2, 1);
+        repeat.header.setRecord(first.header.getRecord());
+        CompletableFuture<CommitOutcome> firstOutcome = first.commitRows();
+        CompletableFuture<CommitOutcome> repeatOutcome = repeat.commitRows();
+
+        expectUpserts(2, 1);
+        beginBulkJob().installResult();
+
+        assertThat(simulator.waitForResult(repeatOutcome)).isEqualTo(simulator.waitForResult(firstOutcome));
+    }
+
     @Test
     void transactionEndsOnlyAtCommonKey() {
         SimulatedStatement sameKey = createStatement(1).useTransactionPolicy();

@@ -255,6 +255,7 @@ final class BulkChangeSet implements ChangeSet {
         if (requestId != null) {
             identifiedHeader
                     .getRecordBuilder()
+                    .setTenantId(session.caller().tenantId())
                     .mergeRequest(CommitRecords.createIdentity(requestId).build());
         }
         return commit.commitRows(

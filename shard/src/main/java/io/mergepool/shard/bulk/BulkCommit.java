@@ -2,6 +2,7 @@ package io.mergepool.shard.bulk;
 
 import static java.util.Objects.requireNonNull;
 
+import io.mergepool.common.SafetyRule;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
@@ -57,6 +58,9 @@ public final class BulkCommit implements AutoCloseable {
 
     /** For how long other statements wait for a bulk commit that has had a conflict, after its last progress. */
     public static final Duration PRIORITY_WITHOUT_PROGRESS = Duration.ofSeconds(5);
+
+    /** No begin record is in this slot, because an entry of each shard's owner precedes it. */
+    public static final long NO_BEGIN_SLOT = 0;
 
     private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(2);
 
@@ -158,12 +162,23 @@ public final class BulkCommit implements AutoCloseable {
             boolean hasVersionColumns,
             Runnable waitCheck,
             Function<CommitRequest, CompletableFuture<CommitOutcome>> sender) {
-        CommitRequest begin = createBeginRecord(header, hasVersionColumns);
+        return commitRows(header, createBeginRecord(header, hasVersionColumns), waitCheck, sender);
+    }
+
+    private CompletableFuture<CommitOutcome> commitRows(
+            CommitRequest header,
+            CommitRequest begin,
+            Runnable waitCheck,
+            Function<CommitRequest, CompletableFuture<CommitOutcome>> sender) {
         return caller.callAsync(() -> context.continueOnLoop(HostContext.combineFutures(uploads))
                         .thenCompose(
                                 _ -> context.continueOnLoop(log.commitRecord(streamIndex, begin, _ -> waitCheck.run())))
-                        .thenApply(CommitOutcome::getBeginSlot)
-                        .thenCompose(beginSlot -> {
+                        .thenCompose(outcome -> {
+                            if (!outcome.hasBeginSlot()) {
+                                // The leader knows the request, and answers its commit record likewise.
+                                return sender.apply(createCommitRecord(header, NO_BEGIN_SLOT));
+                            }
+                            long beginSlot = outcome.getBeginSlot();
                             openBeginSlot = OptionalLong.of(beginSlot);
                             scheduleRenewal(beginSlot, begin.getWrites(0));
                             return awaitSortedFiles(beginSlot, waitCheck)
@@ -173,7 +188,7 @@ public final class BulkCommit implements AutoCloseable {
                 .exceptionallyCompose(error -> !header.hasReadSet()
                                 && GrpcErrors.toMergepoolException(error).getReason() == ErrorReason.CONFLICT
                         ? caller.callAsync(() -> awaitBackoff(waitCheck, 0))
-                                .thenCompose(_ -> commitRows(header, hasVersionColumns, waitCheck, sender))
+                                .thenCompose(_ -> commitRows(header, begin, waitCheck, sender))
                         : CompletableFuture.failedFuture(error));
     }
 
@@ -212,8 +227,13 @@ public final class BulkCommit implements AutoCloseable {
                 }
             }
         }
+        // The leader does not log the identity, but has no rows of a repeat sorted.
+        CommitRecord.Builder record =
+                header.getRecord().getRequest().getProducerHash() != 0 && SafetyRule.REPEAT_GETS_NO_BEGIN_RECORD.isEnforced()
+                        ? header.getRecord().toBuilder()
+                        : CommitRecord.newBuilder();
         return CommitRequest.newBuilder()
-                .setRecord(CommitRecord.newBuilder().setTenantName(tenantName))
+                .setRecord(record.setTenantName(tenantName))
                 .addAllWrites(
                         createWrites(shard -> BulkStep.newBuilder().setBegin(requireNonNull(rowsByShard.get(shard)))))
                 // Merges keep the tombstones of a table with a version column, so the owners find the deleted keys.

@@ -1,5 +1,6 @@
 package io.mergepool.shard.catalog;
 
+import io.mergepool.shard.bulk.BulkCommit;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ErrorReason;
@@ -43,14 +44,14 @@ public final class CatalogPreconditions {
 
     /**
      * Returns whether {@code request} may be answered with the outcome of another call. Only a client's request id, which comes with a
-     * table_name, is used by several calls, and a bulk commit has passed its precondition with its begin record.
+     * table_name, is used by several calls, and a bulk commit with a begin record was no repeat at that record.
      */
     public static boolean isRepeatChecked(CommitRequest request) {
         return request.hasCatalogPrecondition()
                 && !request.getRecord().getTableName().isEmpty()
                 && request.getWritesList().stream()
                         .flatMap(write -> write.getBatchesList().stream())
-                        .allMatch(batch -> !batch.hasBulk() || batch.getBulk().hasBegin());
+                        .allMatch(batch -> batch.getBulk().getCommittedBeginSlot() == BulkCommit.NO_BEGIN_SLOT);
     }
 
     /** Throws like {@link #checkPrecondition} if the token is revoked, or the table in an ingest's identity has changed its names. */

@@ -344,7 +344,7 @@ final class CommitAdmission implements StatementAdmission.Calls {
         if (bulkStep.isEmpty() || bulkStep.get().hasCommittedBeginSlot()) {
             statements.recordCommit(commit);
         }
-        if (commit.record.hasRequest()) {
+        if (commit.record.hasRequest() && !commit.isBeginRecord()) {
             pipeline.addRecord(commit.repeatCheck.createLoggedRecord(), commit.mayUseReserve());
         }
         commit.catalogChange.ifPresent(change ->
