@@ -167,6 +167,29 @@ final class TransactionConflictTest {
     }
 
     @Test
+    void commitsRowsWithoutKeyHashesAlthoughFeedHasAddedMatchingRow() throws SQLException {
+        client.execute("CREATE TABLE totals (id BIGINT PRIMARY KEY, total BIGINT)");
+        executeInTransaction("INSERT INTO totals SELECT 1, sum(amount) FROM items");
+        executeInTransaction("DELETE FROM items WHERE day = 2");
+        insertRowsWithoutKeyHashes();
+        client.execute("INSERT INTO items VALUES (4, 2, 40)");
+
+        connection.commit();
+
+        assertThat(readAmounts()).containsExactly(11L, 20L, 40L);
+        assertThat(client.queryRows("SELECT total FROM totals")).containsExactly(List.of(60L));
+    }
+
+    @Test
+    void failsAfterStatementHasChangedSourceInOtherTable() throws SQLException {
+        client.execute("CREATE TABLE totals (id BIGINT PRIMARY KEY, total BIGINT)");
+        executeInTransaction("INSERT INTO totals SELECT 1, sum(amount) FROM items");
+        client.execute("UPDATE items SET amount = 31 WHERE id = 3");
+
+        assertSerializationFailure();
+    }
+
+    @Test
     void failsWithoutKeyHashesAfterFeedHasChangedItsInput() throws SQLException {
         insertRowsWithoutKeyHashes();
         client.execute("INSERT INTO items VALUES (1, 1, 100)");

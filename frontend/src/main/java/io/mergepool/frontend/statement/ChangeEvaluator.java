@@ -57,12 +57,14 @@ final class ChangeEvaluator {
         return evaluatePlan(plan, new SourceSnapshots());
     }
 
-    /** Returns the {@link RowDigest} of an evaluation of {@code plan}, and discards its changes. */
+    /** Like {@link #evaluatePlan(StatementPlan.RowChanges, RowDigest)}, but discards the changes. */
     static long digestPlan(
-            Session session, RunningStatement statement, ReadTracker reads, StatementPlan.RowChanges plan) {
-        RowDigest rowDigest = new RowDigest();
-        var _ = new ChangeEvaluator(session, statement, reads, (_, _) -> {}).evaluatePlan(plan, rowDigest);
-        return rowDigest.getHash();
+            Session session,
+            RunningStatement statement,
+            ReadTracker reads,
+            StatementPlan.RowChanges plan,
+            RowDigest rowDigest) {
+        return new ChangeEvaluator(session, statement, reads, (_, _) -> {}).evaluatePlan(plan, rowDigest);
     }
 
     /** Adds the rows of {@code plan} to the change set, and returns their number. Throws a CONFLICT if it loses its snapshot. */

@@ -104,16 +104,17 @@ public final class Transaction implements AutoCloseable {
         try (RunningStatement statement = session.queries().registerStatement(session.caller(), sql)) {
             Stopwatch stopwatch = Stopwatch.createStarted();
             ReadTracker reads = new ReadTracker(List.of());
-            RowDigest digest = new RowDigest();
+            TransactionReads.Evaluation evaluation = getChanges().reads.startEvaluation(source);
             long rowCount = statement.runChange(() -> {
                 statement.startEvaluation();
-                return new ChangeEvaluator(session, statement, reads, getChanges()).evaluatePlan(plan, digest);
+                return new ChangeEvaluator(session, statement, reads, getChanges())
+                        .evaluatePlan(plan, evaluation.digest);
             });
             if (plan instanceof StatementPlan.Insert insert && insert.isPositional()) {
                 positionalTableIds.add(plan.table().tableId());
             }
             if (reads.hasReads()) {
-                getChanges().reads.addStatement(source, reads, digest.getHash(), stopwatch.elapsed());
+                getChanges().reads.addStatement(evaluation, plan.table(), reads, stopwatch.elapsed());
             } else if (rowCount == 0) {
                 catalog.confirmPlan();
             }

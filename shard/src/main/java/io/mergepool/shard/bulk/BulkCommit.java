@@ -2,7 +2,6 @@ package io.mergepool.shard.bulk;
 
 import static java.util.Objects.requireNonNull;
 
-import io.mergepool.common.SafetyRule;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
@@ -11,6 +10,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ErrorReason;
 import io.mergepool.common.GrpcErrors;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.EncodedFile;
 import io.mergepool.format.batch.DeltaFile;
 import io.mergepool.protocol.BulkStep;
@@ -228,10 +228,10 @@ public final class BulkCommit implements AutoCloseable {
             }
         }
         // The leader does not log the identity, but has no rows of a repeat sorted.
-        CommitRecord.Builder record =
-                header.getRecord().getRequest().getProducerHash() != 0 && SafetyRule.REPEAT_GETS_NO_BEGIN_RECORD.isEnforced()
-                        ? header.getRecord().toBuilder()
-                        : CommitRecord.newBuilder();
+        CommitRecord.Builder record = header.getRecord().getRequest().getProducerHash() != 0
+                        && SafetyRule.REPEAT_GETS_NO_BEGIN_RECORD.isEnforced()
+                ? header.getRecord().toBuilder()
+                : CommitRecord.newBuilder();
         return CommitRequest.newBuilder()
                 .setRecord(record.setTenantName(tenantName))
                 .addAllWrites(
@@ -252,6 +252,7 @@ public final class BulkCommit implements AutoCloseable {
                 .addAllWrites(createWrites(_ -> BulkStep.newBuilder().setCommittedBeginSlot(beginSlot)))
                 .setReadSet(getReadSet(header).toBuilder()
                         .setPosition(beginSlot)
+                        .clearFirstReadPosition()
                         .setDelaysBlindWrites(false)
                         .setBlindWriteRule(ReadSet.BlindWriteRule.SKIP_READ_KEYS))
                 .build();

@@ -1,6 +1,5 @@
 package io.mergepool.shard.catalog;
 
-import io.mergepool.shard.bulk.BulkCommit;
 import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.ErrorReason;
@@ -10,6 +9,7 @@ import io.mergepool.protocol.CommitRecord;
 import io.mergepool.protocol.CommitRequest;
 import io.mergepool.protocol.TableWrite;
 import io.mergepool.protocol.TenantTable;
+import io.mergepool.shard.bulk.BulkCommit;
 
 /** Checks that a commit record still has the meaning with which its sender planned it. */
 public final class CatalogPreconditions {
