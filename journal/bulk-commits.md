@@ -61,7 +61,8 @@ is only a minimum. The retention of the staged tombstones starts again at the co
 The answer to a begin record first ended the statement's priority, so short statements could refuse every commit record. A priority
 that covers the whole sort would make them wait for a dead pool. Owners therefore report progress, and the priority ends 5 s after the last report.
 
-## Open
+## Deletes of a feed
 
 On a table without a version column, a blind tombstone between the snapshot and the begin record refuses an `INSERT ... SELECT`,
-because a merge may have dropped it. From the fourth conflict on, such writes wait for the evaluation.
+because a merge may have dropped it. Such writes first waited from the fourth conflict on. A [tombstone hold](statement-conflicts.md#commits-as-of-the-snapshot) has replaced
+that, and `WriteProgressTest` checks that no write of such a feed takes a second.

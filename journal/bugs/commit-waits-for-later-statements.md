@@ -6,6 +6,6 @@
 
 **Cause.** A transaction has no priority, so it had no index in the queue and waited for later statements too. The leader looked for its conflict only after that wait.
 
-**Fix.** Each waiting record gets an index. One without a priority is refused as soon as it has a conflict.
+**Fix.** Each waiting record gets a position in [the queue](../write-queue.md). A transaction is refused as soon as the leader finds a common key.
 
 **Test.** `LeaderFairnessTest.transactionWaitsForNoLaterStatement` and `transactionBeyondTheWindowEndsAtItsFirstConflict`.

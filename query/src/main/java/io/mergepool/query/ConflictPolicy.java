@@ -29,7 +29,6 @@ public final class ConflictPolicy {
     private final long statementId;
     private final boolean mayInsertKeys;
     private boolean isTransaction;
-    private boolean hasSentRecord;
     private int conflictCount;
     private int outdatedPlanCount;
     private boolean wasShort;
@@ -68,7 +67,6 @@ public final class ConflictPolicy {
      * @param remainingTime until the request's deadline
      */
     public ReadSet completeReadSet(ReadSet reads, Duration evaluationTime, Duration remainingTime) {
-        hasSentRecord = true;
         if (conflictCount == 0) {
             wasShort = evaluationTime.compareTo(MAX_SHORT_EVALUATION) <= 0;
         }
@@ -98,10 +96,10 @@ public final class ConflictPolicy {
 
     /**
      * Returns the read set of a record without rows that ends the statement's priority before its expiry. Send it if the current
-     * evaluation fails or needs no record. The refusal that has given it a priority may have been lost.
+     * evaluation fails or needs no record.
      */
     public Optional<ReadSet> createRelease() {
-        return !hasSentRecord
+        return conflictCount + outdatedPlanCount == 0
                 ? Optional.empty()
                 : Optional.of(ReadSet.newBuilder().setStatementId(statementId).build());
     }

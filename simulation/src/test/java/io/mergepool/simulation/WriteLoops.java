@@ -245,8 +245,8 @@ final class WriteLoops {
         try {
             var _ = script.beginAttempt(jobId).uploadOutputs().reportResult();
         } catch (MergepoolException error) {
-            // An abort record or a commit may have removed the job meanwhile.
-            assertThat(error).hasMessageContaining("has no job");
+            // Its coordinator may have abandoned the job and deleted its input meanwhile.
+            assertThat(error.getMessage()).containsAnyOf("has no job", "Object does not exist");
         }
     }
 

@@ -188,9 +188,7 @@ public final class Transaction implements AutoCloseable {
                 }
             }
         } catch (RuntimeException error) {
-            if (GrpcErrors.toMergepoolException(error).getReason() != ErrorReason.KEY_CONFLICT) {
-                DmlExecution.releasePriority(session, policy);
-            }
+            DmlExecution.releasePriority(session, policy);
             throw error;
         }
     }

@@ -1,0 +1,13 @@
+# On a busy pool, one UPDATE a second starved an ingest above 64 MiB
+
+**Found by** an independent model tester: `v4_bulk/updates_starve_large_ingest_on_busy_pool`.
+
+**Symptom.** The pool sorted the rows again and again, and the ingest failed at its query timeout of 100 s.
+
+**Cause.** The commit record of blind rows conflicted like that of a statement. Its priority ended after 5 s in the pool's queue.
+
+**Fix.** Statements neither refuse blind rows nor wait for them. A large statement had the same problem, and its priority now outlasts twice the wait that has cost it a conflict. See [the design](../write-queue.md).
+
+**Cost.** Statements on the table of such a large statement wait for the pool, for up to a minute without progress.
+
+**Test.** `bulkIngestCommitsBesidePointStatementsOnBusyPool` and `bulkStatementCommitsBesidePointStatementsOnBusyPool` in `WriteProgressTest`.
