@@ -14,6 +14,9 @@ Each check was made by a model tester who had written none of the code, on real 
 | 18102d4c | The fixes of memory, on nodes and executors | 0 | 0 | 0 | 0 |
 | cd3019b5 | Assemblers and the leader's lease, with 180,000 operations under 88 faults | 0 | 0 | 2 | 2 |
 | f5b2e8dc | The short lease, handovers, slow uploads, and writes beside a bulk commit | 0 | 0 | 0 | 0 |
+| 9ef474eb | Overload and faults at the peak, with 75,000 operations at up to 1.4M rows/s under 22 faults | 1 | 1 | 1 | 0 |
+| 9ef474eb | Several streams, groups of up to 17 nodes, and 478 rounds of writes above 64 MiB beside other operations | 0 | 1 | 0 | 0 |
+| 9ef474eb | Clients, connectors, the operator's tools and upgrades | 2 | 1 | 2 | 2 |
 
 The second of those checks forced only about five faults under a short lease, and only read the write throttle, the Java client's changes and the blob server's. Neither had three blob servers or several streams.
 No check has yet covered the inference of date parameters, the leader's fair queues, the fixes of partition drops, of the variance of decimals, of `COPY`'s timeout, or those of the last two finds in values and `load`.
