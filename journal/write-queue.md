@@ -66,11 +66,11 @@ classes were compiled against theirs, with transactions that are not evaluated a
 
 Real processes, on three CPUs of a busy machine:
 
-| Case | `9ef474eb` | Now, three runs |
+| Case | `9ef474eb` | Now, three runs or more |
 |---|---|---|
 | A transaction of 73 MiB beside a feed | 20 of 20 attempts failed | Commits at the first attempt |
 | An `UPDATE` of 300,000 rows beside two loaders | Failed after 91 s and 74 conflicts | 3.9, 5.1 and 20.5 s, the last beside other tests; one conflict each |
-| An ingest beside one `UPDATE` a second, on a busy pool | Failed after 101 s and 7 conflicts | 16.6, 16.7 s, without a conflict |
+| An ingest beside one `UPDATE` a second, on a busy pool | Failed after 101 s and 7 conflicts | 16.6, 16.7, 16.3, 16.8, 16.7 s. In one further run, beside other tests, the other tenant's queries timed out before the ingest began |
 
 In one run each, that transaction also committed at its first attempt beside a feed of its own day, point updates, two loaders, and deletes of another day. A point update then waited for up to 3.1 s.
 
