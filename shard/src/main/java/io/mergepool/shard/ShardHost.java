@@ -147,6 +147,9 @@ public interface ShardHost {
     /** While this node is cut off from the larger part of its group, it resigns from its log streams and claims none. */
     void setIsolated(boolean isIsolated);
 
+    /** Keeps the members that the group has isolated from assembling the slots of this node's log streams. */
+    void setIsolatedMembers(Set<String> nodeIds);
+
     /** Answers a call from another node's {@link LogTransport}. */
     CompletableFuture<LogResponse> handleLogRequest(LogRequest request);
 

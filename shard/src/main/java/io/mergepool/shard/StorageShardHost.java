@@ -324,6 +324,11 @@ public final class StorageShardHost implements ShardHost {
     }
 
     @Override
+    public void setIsolatedMembers(Set<String> nodeIds) {
+        shards.log.setIsolatedMembers(nodeIds);
+    }
+
+    @Override
     public CompletableFuture<LogResponse> handleLogRequest(LogRequest request) {
         return shards.log.handleRequest(request);
     }

@@ -89,6 +89,7 @@ public final class Membership implements AutoCloseable {
             snapshot.findMember(self.getNodeName()).filter(this::isSelf).ifPresent(member -> {
                 setIsolated(!snapshot.getBrokenLinks().listConnectedMembers().contains(member));
             });
+            host.setIsolatedMembers(Set.copyOf(snapshot.getMessage().getIsolatedNodeIdsList()));
             wakeUps.release();
         });
         if (isDrained) {

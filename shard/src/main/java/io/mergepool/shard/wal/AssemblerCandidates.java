@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -37,6 +38,8 @@ final class AssemblerCandidates {
     private final Map<String, Long> exclusionNanosByNodeId = new HashMap<>();
     private final Map<String, Long> delayMicrosByNodeId = new HashMap<>();
 
+    private Set<String> isolatedNodeIds = Set.of();
+
     AssemblerCandidates(String ownNodeId, LongSupplier clock, Supplier<List<NodeMember>> members) {
         this.ownNodeId = ownNodeId;
         this.clock = clock;
@@ -45,6 +48,11 @@ final class AssemblerCandidates {
 
     int getMemberCount() {
         return members.get().size();
+    }
+
+    /** These members renew their leases, but the senders cannot reach them. */
+    void setIsolatedMembers(Set<String> nodeIds) {
+        isolatedNodeIds = nodeIds;
     }
 
     void excludeNode(String nodeId) {
@@ -103,6 +111,7 @@ final class AssemblerCandidates {
                 .filter(member -> !member.nodeId().equals(ownNodeId)
                         && !member.isDraining()
                         && !member.isOverdue()
+                        && !isolatedNodeIds.contains(member.nodeId())
                         && !isExcluded(member.nodeId()))
                 .map(member -> LogPeers.createPeer(member.nodeId(), member.address()))
                 .sorted(Comparator.comparing(

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -118,6 +119,11 @@ public final class GroupLog implements TenantCatalogs {
             isIsolated = newIsIsolated;
             leaders.setIsolated(newIsIsolated);
         }
+    }
+
+    /** Thread-safe. */
+    public void setIsolatedMembers(Set<String> nodeIds) {
+        leaders.setIsolatedMembers(nodeIds);
     }
 
     /** Thread-safe. */

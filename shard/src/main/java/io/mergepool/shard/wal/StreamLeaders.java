@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -209,6 +210,10 @@ final class StreamLeaders {
             HostContext.forwardOutcome(leader.claimStream(), result);
             new LeaderUploadMonitor(term, uploadProbes, handoverTimeout).checkPeriodically();
         });
+    }
+
+    void setIsolatedMembers(Set<String> nodeIds) {
+        loop.execute(() -> assemblerCandidates.setIsolatedMembers(nodeIds));
     }
 
     void setIsolated(boolean newIsIsolated) {

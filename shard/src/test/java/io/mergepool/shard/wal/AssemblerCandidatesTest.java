@@ -7,6 +7,7 @@ import io.mergepool.shard.ownership.NodeMember;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class AssemblerCandidatesTest {
@@ -55,6 +56,19 @@ class AssemblerCandidatesTest {
 
         nowNanos += Duration.ofMinutes(1).toNanos();
         assertThat(selectAssemblers(2)).containsExactly("first", "slow_link");
+    }
+
+    @Test
+    void replacesMemberWhileItIsIsolated() {
+        addMember("first", 0);
+        addMember("second", 1000);
+        assertThat(selectAssemblers(2)).containsExactly("first", "second");
+
+        candidates.setIsolatedMembers(Set.of("first"));
+        assertThat(selectAssemblers(2)).containsExactly("second");
+
+        candidates.setIsolatedMembers(Set.of());
+        assertThat(selectAssemblers(2)).containsExactly("second", "first");
     }
 
     @Test
