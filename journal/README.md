@@ -46,6 +46,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [One rule for backlog shares](backlog-shares.md)
 - [One revocable room in place of credit and overcommit](revocable-credit.md)
 - [A short lease for busy nodes, and a takeover without the replay's wait](short-lease.md)
+- [Queries and installs of a new owner at the peak](takeover-visibility.md)
 - [Moving a busy shard without stopping its queries](shard-handover.md)
 
 ## Storage and files

@@ -32,9 +32,8 @@ Seen once or read, and not reproduced.
 - After a restore to a store without CRC32C checksums, each metadata read of an old base file may download the whole object.
 - Another tenant's feed may evict conflict hashes, and cause a spurious 40001.
 - A handover longer than 15 s may skip the grace period of SIGTERM. An aborted bulk commit deletes staged files that an executor may still read, which fails only an attempt of its own sort.
-- `OwnerUploadMonitor` may count delayed probes of an earlier slow period, and so declare a slow node healthy. Beside a restarting peer, a slow node stopped writes for 12 to 15 s.
+- Beside a restarting peer, a slow node stopped writes for 12 to 15 s.
 - With heaps of 768 MiB and an overload, most rows bypassed the assemblers. No metric counts the records that they return.
-- A node with a lastingly slow link to the store may become an assembler again each minute, and stall writes for 3 s.
 - Seed 559 at da4b575e made no progress. Later traces differ.
 - pgjdbc's `autosave=always` reaches the limit of 1,000 savepoints.
 - Seed 1258 at 68f4a6a6 found the stream's record absent. Two bugs of the record's copy were fixed afterwards, but later traces differ.
