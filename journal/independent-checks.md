@@ -32,6 +32,7 @@ Seen once or read, and not reproduced.
 - After a restore to a store without CRC32C checksums, each metadata read of an old base file may download the whole object.
 - Another tenant's feed may evict conflict hashes, and cause a spurious 40001.
 - A handover longer than 15 s may skip the grace period of SIGTERM. An aborted bulk commit deletes staged files that an executor may still read, which fails only an attempt of its own sort.
+- After a kill of all nodes under 1,200 retrying writers, with all roles on 6 cores, a tenant with ingests of 400 KB had its throughput back about 50 s after their restart, and one ingest took 94 s. The nodes needed about 21 s to join, and up to 25 s more to replay and resolve its shards. The leader also says "no node serves shard" for an owner that has not fetched for 0.5 s.
 - Beside a restarting peer, a slow node stopped writes for 12 to 15 s.
 - With heaps of 768 MiB and an overload, most rows bypassed the assemblers. No metric counts the records that they return.
 - Seed 559 at da4b575e made no progress. Later traces differ.
