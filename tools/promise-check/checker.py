@@ -8,10 +8,12 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
-from history_checker import HistoryChecker
+from history_checker import HistoryChecker, find_append_violations
 from model import KEY_STRIDE, Event, State, WriterHistory, create_payload
 
 MAX_EXAMPLE_COUNT = 5
+# A type of write that was sent this often without one commit has tested nothing.
+MIN_WRITE_COUNT_FOR_COMMIT = 20
 # By the kind of a record's header.
 REQUIRED_COUNTS = {
     "header": ("acknowledged_writes", "checked_rows", "final_scans"),
@@ -163,7 +165,15 @@ class Checker:
     def check_history(self, event: Event) -> None:
         self.counts.update(f"history_writes_{write['outcome']}" for write in event["writes"])
         self.counts["history_queries"] += len(event["queries"])
-        for name, detail in HistoryChecker(event["writes"], event["queries"]).find_violations():
+        for write in event["writes"]:
+            if write_type := write.get("type"):
+                self.counts[f"sent_{write_type}"] += 1
+                self.counts[f"committed_{write_type}"] += write["outcome"] == "committed"
+        if event["kind"] == "append_history":
+            violations = find_append_violations(event["writes"], event["queries"])
+        else:
+            violations = HistoryChecker(event["writes"], event["queries"]).find_violations()
+        for name, detail in violations:
             self.add_violation(name, event, detail)
 
     def check_request(self, event: Event) -> None:
@@ -175,7 +185,7 @@ class Checker:
             self.counts["scenario_operations"] += 1
             self.counts.update({f"requests_{outcome}": count for outcome, count in event["outcomes"].items()})
             return
-        if kind == "history":
+        if kind in ("history", "append_history"):
             self.check_history(event)
             return
         if kind == "probe":
@@ -217,6 +227,10 @@ def check_events(read_events: Callable[[], Iterator[Event]]) -> dict[str, Any]:
     for name in REQUIRED_COUNTS[checker.header["kind"]]:
         if not checker.counts[name]:
             checker.violation_counts[f"no_{name}"] += 1
+    for name, count in checker.counts.items():
+        committed_name = name.replace("sent_", "committed_", 1)
+        if name.startswith("sent_") and count >= MIN_WRITE_COUNT_FOR_COMMIT and not checker.counts[committed_name]:
+            checker.violation_counts[f"no_{committed_name}"] += 1
     return {
         "counts": checker.counts,
         "violation_counts": checker.violation_counts,

@@ -2,8 +2,9 @@
 
 import contextlib
 import io
+import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import pyarrow
 from pyarrow import flight
@@ -11,10 +12,23 @@ from pyarrow import flight
 LENGTH_DELIMITED_WIRE_TYPE = 2
 # TableDefinitionOptions{if_not_exist: FAIL, if_exists: APPEND}
 APPEND_TO_EXISTING_TABLE = b"\x08\x02\x10\x02"
-REQUEST_ERRORS = (flight.FlightError, pyarrow.ArrowException, OSError)
+# The tag of CommandStatementIngest.options, field 1000.
+INGEST_OPTION_TAG = b"\xc2\x3e"
 
 RequestId = tuple[str, int]
 Upload = tuple[flight.FlightStreamWriter, flight.FlightMetadataReader]
+StreamBatch = tuple[pyarrow.RecordBatch, RequestId | None]
+
+
+class ClassifiedError(Exception):
+    """An error of another protocol, with its result for classify_error."""
+
+    def __init__(self, outcome: str, message: str) -> None:
+        super().__init__(message)
+        self.outcome = outcome
+
+
+REQUEST_ERRORS = (flight.FlightError, pyarrow.ArrowException, OSError, ClassifiedError)
 
 
 def encode_field(field_number: int, value: bytes) -> bytes:
@@ -39,6 +53,11 @@ def decode_field(message: bytes, field_number: int) -> bytes:
         if tag[0] >> 3 == field_number:
             return value
     raise ValueError(f"The message has no field with field_number={field_number}")
+
+
+def decode_row_count(result: bytes) -> int:
+    """Returns the only field of a DoPutUpdateResult, a varint."""
+    return sum((byte & 0x7F) << 7 * index for index, byte in enumerate(result[1:]))
 
 
 def pack_message(type_name: str, message: bytes) -> bytes:
@@ -79,6 +98,8 @@ def convert_late_cancellation(timeout_seconds: float) -> Iterator[None]:
 
 def classify_error(error: Exception) -> str:
     """Returns refused, unavailable, not_found, unauthenticated or unexpected, as for CANCELLED."""
+    if isinstance(error, ClassifiedError):
+        return error.outcome
     # pyarrow raises ArrowInvalid for gRPC's RESOURCE_EXHAUSTED.
     if "resource exhausted" in str(error).lower():
         return "refused"
@@ -132,9 +153,17 @@ class Connection:
             return [[int(result.body.to_pybytes())] for result in results]
 
     def open_ingest(
-        self, table_name: str, schema: pyarrow.Schema, timeout_seconds: float, request_id: RequestId | None = None
+        self,
+        table_name: str,
+        schema: pyarrow.Schema,
+        timeout_seconds: float,
+        request_id: RequestId | None = None,
+        is_stream: bool = False,
     ) -> Upload:
         command = encode_field(1, APPEND_TO_EXISTING_TABLE) + encode_field(2, table_name.encode())
+        if is_stream:
+            option = encode_field(1, b"commit_each_batch") + encode_field(2, b"true")
+            command += INGEST_OPTION_TAG + bytes([len(option)]) + option
         descriptor = create_descriptor("CommandStatementIngest", command)
         return self.client.do_put(descriptor, schema, self.create_options(timeout_seconds, request_id))
 
@@ -143,6 +172,29 @@ class Connection:
     ) -> None:
         with convert_late_cancellation(timeout_seconds):
             finish_upload(self.open_ingest(table_name, rows.schema, timeout_seconds, request_id), rows)
+
+    def stream_rows(
+        self,
+        table_name: str,
+        batches: Sequence[StreamBatch],
+        timeout_seconds: float,
+        answers: list[tuple[float, int]],
+        is_sent: threading.Event,
+    ) -> None:
+        """Sends all batches with commit_each_batch, sets is_sent, and appends each answer's time and row count to answers.
+
+        An error before is_sent makes pyarrow discard the answers that have arrived.
+        """
+        with convert_late_cancellation(timeout_seconds):
+            writer, reader = self.open_ingest(table_name, batches[0][0].schema, timeout_seconds, is_stream=True)
+            with writer:
+                for rows, request_id in batches:
+                    metadata = f"{request_id[1]},,{request_id[0]}" if request_id else ""
+                    writer.write_with_metadata(rows, pyarrow.py_buffer(metadata.encode()))
+                writer.done_writing()
+                is_sent.set()
+                while (result := reader.read()) is not None:
+                    answers.append((time.monotonic(), decode_row_count(result.to_pybytes())))
 
     def prepare_statement(self, sql: str, timeout_seconds: float) -> bytes:
         """Returns the handle of the prepared statement."""

@@ -6,13 +6,14 @@ identify the last step that it saw of each. The history has a commit order exact
 and of real time has no cycle.
 
 A write has register, totals, start, end and an outcome: committed, aborted or unknown. The writes of a register are
-listed in order, and only the last may be other than committed. A query has start, end and rows of [register, *totals].
+listed in the order in which they must commit, the committed ones first. A query has start, end and rows of
+[register, *totals], one for each table that has rows of the register.
 """
 
 import bisect
 import graphlib
 import itertools
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 
 from model import Event, Totals
@@ -36,8 +37,14 @@ class HistoryChecker:
 
     def find_violations(self) -> Iterator[Violation]:
         self.add_real_time_edges()
+        for write_nodes in self.write_nodes_by_register.values():
+            for node, next_node in itertools.pairwise(write_nodes):
+                self.graph.add(next_node, node)
         for node in self.query_nodes:
-            totals_by_register = {register: tuple(totals) for register, *totals in self.operations[node]["rows"]}
+            totals_by_register: dict[int, Totals] = {}
+            for register, row_count, amount in self.operations[node]["rows"]:
+                other_row_count, other_amount = totals_by_register.get(register, EMPTY_TOTALS)
+                totals_by_register[register] = (other_row_count + row_count, other_amount + amount)
             for register in totals_by_register.keys() | self.write_nodes_by_register.keys():
                 yield from self.add_observation(node, register, totals_by_register.get(register, EMPTY_TOTALS))
         try:
@@ -78,3 +85,30 @@ class HistoryChecker:
 
     def describe_node(self, node: int) -> str:
         return str({key: value for key, value in self.operations[node].items() if key != "rows"})
+
+
+def find_append_violations(writes: Sequence[Event], queries: Sequence[Event]) -> Iterator[Violation]:
+    """Each write appends its id to two lists, and a query's rows are those lists. The last query follows all writes."""
+    final_ids = queries[-1]["rows"][0]
+    violations = [
+        ("partial_write_visible", f"{query} is not twice a prefix of {final_ids=}")
+        for query in queries
+        if query["rows"] != [final_ids[: len(query["rows"][0])]] * 2
+    ]
+    writes_by_id, id_counts = {write["id"]: write for write in writes}, Counter(final_ids)
+    for write_id in writes_by_id.keys() | id_counts.keys():
+        write, id_count = writes_by_id.get(write_id, {"id": write_id, "outcome": "aborted"}), id_counts[write_id]
+        if id_count > 1:
+            violations.append(("write_applied_twice", str(write)))
+        elif id_count and write["outcome"] == "aborted":
+            violations.append(("aborted_write_visible", str(write)))
+        elif not id_count and write["outcome"] == "committed":
+            violations.append(("lost_update", str(write)))
+    if violations:
+        yield from violations
+        return
+    steps = [
+        writes_by_id[write_id] | {"register": 0, "totals": [length, 0]} for length, write_id in enumerate(final_ids, 1)
+    ]
+    observations = [query | {"rows": [[0, len(query["rows"][0]), 0]]} for query in queries]
+    yield from HistoryChecker(steps, observations).find_violations()

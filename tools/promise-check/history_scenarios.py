@@ -1,10 +1,11 @@
 """Scenarios that record concurrent writes and queries of several shards and tables for history_checker.py."""
 
+import contextlib
 import itertools
 import random
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
@@ -18,6 +19,7 @@ DEFINITION = "(id BIGINT PRIMARY KEY, register_id BIGINT, revision BIGINT, amoun
 WRITER_COUNT, READER_COUNT = 4, 3
 REGISTERS_PER_WRITER, STEPS_PER_REGISTER = 8, 5
 REGISTER_ROW_COUNTS = (2, 40, 400)
+KEYS_PER_REGISTER = 10_000
 # Large enough that no two sums of random amounts are equal.
 AMOUNT_LIMIT = 2**48
 OUTCOMES_OF_SINGLE_ATTEMPT = {"ok": "committed", "refused": "aborted", "unavailable": "unknown"}
@@ -34,10 +36,16 @@ class Register:
     def get_totals(self) -> list[int]:
         return [len(self.amounts_by_key), sum(self.amounts_by_key.values())]
 
+    def get_first_key(self) -> int:
+        return self.register_id * KEYS_PER_REGISTER
+
+    def increment_amounts(self, increment: int) -> None:
+        self.amounts_by_key = {key: amount + increment for key, amount in self.amounts_by_key.items()}
+
     def replace_rows(self) -> list[Event]:
         """Gives every key a new amount, and returns those rows."""
         self.revision += 1
-        first_key = self.register_id * max(REGISTER_ROW_COUNTS)
+        first_key = self.get_first_key()
         self.amounts_by_key = {first_key + index: random.randrange(AMOUNT_LIMIT) for index in range(self.row_count)}
         return [
             {"id": key, "register_id": self.register_id, "revision": self.revision, "amount": amount}
@@ -69,7 +77,7 @@ def insert_constants(register: Register, request_id: RequestId | None) -> Reques
 
 def increment_amounts(register: Register, request_id: RequestId | None) -> Request:
     increment = random.randrange(AMOUNT_LIMIT)
-    register.amounts_by_key = {key: amount + increment for key, amount in register.amounts_by_key.items()}
+    register.increment_amounts(increment)
     table, condition = register.table, f"register_id = {register.register_id}"
     statements = (
         f"UPDATE {table} SET amount = amount + {increment} WHERE {condition}",
@@ -93,31 +101,44 @@ STATEMENT_STEPS: tuple[Step, ...] = (increment_amounts, delete_smaller_half)
 class HistoryRecorder:
     """Thread-safe. One instance serves one round."""
 
-    def __init__(self, client: StatementClient, tables: Sequence[str], steps: Sequence[Step]) -> None:
+    def __init__(
+        self,
+        client: StatementClient,
+        tables: Sequence[str],
+        steps: Sequence[Step],
+        blind_steps: Sequence[Step] = BLIND_STEPS,
+    ) -> None:
         self.client = client
+        self.query_clients: Sequence[StatementClient] = (client,)
         self.tables = tables
         self.steps = steps
+        self.blind_steps = blind_steps
         self.register_ids = itertools.count()
         self.writes: list[Event] = []
         self.queries: list[Event] = []
 
+    def create_register(self) -> Register:
+        return Register(next(self.register_ids), random.choice(self.tables), random.choice(REGISTER_ROW_COUNTS))
+
     def write_registers(self, is_stopped: threading.Event) -> None:
         for _ in count_steps(REGISTERS_PER_WRITER, is_stopped):
-            self.write_steps(
-                Register(next(self.register_ids), random.choice(self.tables), random.choice(REGISTER_ROW_COUNTS))
-            )
+            self.write_steps(self.create_register())
+
+    def run_writers(self, is_stopped: threading.Event) -> None:
+        with ThreadPoolExecutor(WRITER_COUNT) as pool:
+            list(pool.map(self.write_registers, [is_stopped] * WRITER_COUNT))
 
     def write_steps(self, register: Register) -> None:
         """Half of the steps get one attempt, because a repeat would hide what a failed attempt has changed."""
         results_by_request: dict[Request, list[list]] = {}
         for _ in range(STEPS_PER_REGISTER):
-            step = random.choice(self.steps if len(register.amounts_by_key) > 1 else BLIND_STEPS)
+            step = random.choice(self.steps if len(register.amounts_by_key) > 1 else self.blind_steps)
             is_repeated = random.random() < 0.5
             request_id = self.client.create_request_id() if is_repeated or random.random() < 0.5 else None
             request = step(register, request_id)
             description = f"{step.__name__} table={register.table} {request_id=}"
             write = {"register": register.register_id, "totals": register.get_totals(), "request": description}
-            write |= {"start": time.monotonic(), "outcome": "committed"}
+            write |= {"type": step.__name__, "start": time.monotonic(), "outcome": "committed"}
             if is_repeated:
                 results_by_request[request] = self.client.complete_request(description, request)
             else:
@@ -135,21 +156,26 @@ class HistoryRecorder:
             f"SELECT register_id, count(*), CAST(sum(amount) AS BIGINT) FROM {table} GROUP BY register_id"
             for table in self.tables
         )
-        (attempt,) = self.client.send_request(sql, create_sql_request(sql, None))
-        self.client.check_outcome(attempt, ("ok",))
-        self.queries.append({key: attempt[key] for key in ("address", "start", "end")} | {"rows": attempt["result"]})
+        self.queries.append(random.choice(self.query_clients).record_query(sql))
+
+    def record_round(self, is_stopped: threading.Event, reader_count: int = READER_COUNT) -> None:
+        event = {"kind": "history", "round_id": self.client.round_id, "start": time.monotonic()}
+        with repeat_in_background(*[self.query_totals] * reader_count):
+            self.run_writers(is_stopped)
+        self.query_totals()
+        self.client.recorder.record_event(event | {"writes": self.writes, "queries": self.queries})
+
+
+@contextlib.contextmanager
+def create_history_tables(client: StatementClient, definition: str = DEFINITION) -> Iterator[Sequence[str]]:
+    with (
+        create_table(client, "plain", definition, 8) as plain_table,
+        create_table(client, "versioned", definition, 5, ", version_column = revision") as versioned_table,
+    ):
+        yield plain_table, versioned_table
 
 
 def record_history(steps: Sequence[Step], client: StatementClient, is_stopped: threading.Event) -> None:
     """Each write applies whole or not at all, and once. Each query reads both tables at one current position."""
-    with (
-        create_table(client, "plain", DEFINITION, 8) as plain_table,
-        create_table(client, "versioned", DEFINITION, 5, ", version_column = revision") as versioned_table,
-        ThreadPoolExecutor(WRITER_COUNT) as pool,
-    ):
-        history = HistoryRecorder(client, (plain_table, versioned_table), steps)
-        event = {"kind": "history", "round_id": client.round_id, "start": time.monotonic()}
-        with repeat_in_background(*[history.query_totals] * READER_COUNT):
-            list(pool.map(history.write_registers, [is_stopped] * WRITER_COUNT))
-        history.query_totals()
-        client.recorder.record_event(event | {"writes": history.writes, "queries": history.queries})
+    with create_history_tables(client) as tables:
+        HistoryRecorder(client, tables, steps).record_round(is_stopped)

@@ -20,6 +20,11 @@ STOP_TIMEOUT_SECONDS = 60
 MEMORY_MIB_BY_ROLE = {"blob-server": 2048, "scheduler": 1024, "executor": 12288}
 # An executor has a slot for each CPU. With fewer, the scenarios' jobs saturate the pool.
 EXECUTOR_CPU_COUNT, OTHER_CPU_COUNT = 4, 2
+# The traffic class of the packets that limit_rate selects.
+SLOW_CLASS_ID = "1:1"
+
+# The connections that the first process opens to the second.
+Link = tuple[str, str]
 
 
 def create_names(role: str, count: int) -> list[str]:
@@ -27,7 +32,7 @@ def create_names(role: str, count: int) -> list[str]:
 
 
 class LocalCluster:
-    """Needs root, ip and nft. It moves the calling thread, and so its later child processes, to a new namespace."""
+    """Needs root, ip, tc and nft. It moves the calling thread, and so its later child processes, to a new namespace."""
 
     def __init__(
         self, executable: Path, directory: Path, node_count: int, node_memory_mib: int, node_flags: Sequence[str]
@@ -43,7 +48,7 @@ class LocalCluster:
         self.executors = create_names("executor", 2)
         self.nodes = create_names("storage-node", node_count)
         self.names = self.blob_servers + self.schedulers + self.executors + self.nodes
-        # A process has its service port, then its status port, then its replication port.
+        # A process has its service port, then its status port, then its replication or PostgreSQL port.
         self.ports = {name: FIRST_PORT + 3 * index for index, name in enumerate(self.names)}
         self.address_options = [f"--address=127.0.0.1:{self.ports[name]}" for name in self.nodes]
         self.store_endpoints = [f"http://127.0.0.1:{self.ports[name]}" for name in self.blob_servers]
@@ -72,7 +77,14 @@ class LocalCluster:
             "blob-server": [port, directory, *peers],
             "scheduler": [port, *stores],
             "executor": [*schedulers, f"--spill-directory={self.directory}"],
-            "storage-node": [port, directory, *stores, *schedulers, *self.node_flags],
+            "storage-node": [
+                port,
+                f"--postgres-port={self.ports[name] + 2}",
+                directory,
+                *stores,
+                *schedulers,
+                *self.node_flags,
+            ],
         }[role]
 
     def start_processes(self, names: Iterable[str]) -> None:
@@ -143,21 +155,48 @@ class LocalCluster:
                     self.failures.append(f"name={name} is not healthy after {HEALTH_TIMEOUT_SECONDS} s")
                 time.sleep(0.2)
 
-    def drop_packets(self, links: Iterable[tuple[str, str]]) -> None:
-        """Replaces the packet filter. It drops both directions of the connections that a link's first process opens."""
+    def select_packets(self, link: Link, direction: str | None) -> str:
+        """Returns an nftables match. direction is original for requests, reply for responses, or None for both."""
+        source, target = link
+        match = f"ct mark {self.names.index(source) + 1} meta l4proto tcp"
+        match += f" ct original proto-dst {{ {self.ports[target]}, {self.ports[target] + 2} }}"
+        return f"{match} ct direction {direction}" if direction else match
+
+    def replace_rules(self, output_rules: Sequence[str], input_rules: Sequence[str]) -> None:
         marks = [
             f"ct direction original meta skgid {FIRST_GROUP_ID + index} ct mark set {index + 1}"
             for index in range(len(self.names))
         ]
-        drops = [
-            f"ct mark {self.names.index(source) + 1} meta l4proto tcp"
-            f" ct original proto-dst {{ {self.ports[target]}, {self.ports[target] + 2} }} drop"
-            for source, target in links
-        ]
         lines = ["flush ruleset", "table inet faults {"]
-        lines += ["chain marks {", "type filter hook output priority 0;", *marks, "}"]
-        lines += ["chain drops {", "type filter hook input priority 0;", *drops, "}", "}"]
+        lines += ["chain marks {", "type filter hook output priority 0;", *marks, *output_rules, "}"]
+        lines += ["chain drops {", "type filter hook input priority 0;", *input_rules, "}", "}"]
         subprocess.run(["nft", "-f", "-"], input="\n".join(lines) + "\n", text=True, check=True)
+
+    def drop_packets(self, links: Iterable[Link], direction: str | None = None) -> None:
+        """Replaces the packet filter."""
+        self.replace_rules([], [f"{self.select_packets(link, direction)} drop" for link in links])
+
+    @contextlib.contextmanager
+    def limit_rate(self, links: Iterable[Link], direction: str | None, bytes_per_second: int) -> Iterator[None]:
+        """Sends the packets of all links through one queue. Raises RuntimeError if that queue got no packet."""
+
+        def run_tc(command: str) -> str:
+            return subprocess.run(["tc", *command.split()], stdout=subprocess.PIPE, text=True, check=True).stdout
+
+        slow_class = f"dev lo parent 1: classid {SLOW_CLASS_ID} htb quantum 65536"
+        run_tc("qdisc replace dev lo root handle 1: htb")
+        run_tc(f"class add {slow_class} rate {bytes_per_second}bps")
+        rules = [f"{self.select_packets(link, direction)} meta priority set {SLOW_CLASS_ID}" for link in links]
+        self.replace_rules(rules, [])
+        yield
+        # Deleting the queue with packets in it would add a loss to the fault.
+        run_tc(f"class change {slow_class} rate 100gbit burst 64m cburst 64m")
+        self.replace_rules([], [])
+        time.sleep(1)
+        statistics = run_tc("-statistics class show dev lo")
+        run_tc("qdisc delete dev lo root")
+        if not re.search(r"Sent [1-9]", statistics):
+            raise RuntimeError(f"No packet matched rules={rules}: {statistics}")
 
     @contextlib.contextmanager
     def run_processes(self) -> Iterator[None]:

@@ -5,13 +5,17 @@ import random
 import shutil
 import signal
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
-from local_cluster import LocalCluster
+from local_cluster import Link, LocalCluster
 
 FAULT_SECONDS = 12
 SPLIT_SECONDS = 25
+# Above the gap limit of 15 s, so that a stall for the whole fault is a violation.
+LINK_FAULT_SECONDS = 25
+SLOW_LINK_BYTES_PER_SECOND = 128 * 1024
+SLOW_STORE_BYTES_PER_SECOND = 16 * 1024 * 1024
 
 
 class Fault(NamedTuple):
@@ -71,6 +75,54 @@ def split_group(cluster: LocalCluster, names: Sequence[str]) -> None:
     separate_processes(cluster, names, cluster.nodes, SPLIT_SECONDS)
 
 
+def drop_links(cluster: LocalCluster, links: Iterable[Link], direction: str | None = None) -> None:
+    cluster.drop_packets(links, direction)
+    time.sleep(LINK_FAULT_SECONDS)
+    cluster.drop_packets([])
+    cluster.wait_for_health(cluster.names)
+
+
+def slow_links(cluster: LocalCluster, links: Iterable[Link], direction: str | None, bytes_per_second: int) -> None:
+    with cluster.limit_rate(links, direction, bytes_per_second):
+        time.sleep(LINK_FAULT_SECONDS)
+    cluster.wait_for_health(cluster.names)
+
+
+def list_outbound_links(names: Sequence[str], peers: Sequence[str]) -> list[Link]:
+    return [(name, peer) for name in names for peer in peers if peer not in names]
+
+
+def list_inbound_links(names: Sequence[str], peers: Sequence[str]) -> list[Link]:
+    return [(peer, name) for name, peer in list_outbound_links(names, peers)]
+
+
+def block_calls_to_peers(cluster: LocalCluster, names: Sequence[str]) -> None:
+    drop_links(cluster, list_outbound_links(names, cluster.nodes))
+
+
+def block_inbound_calls(cluster: LocalCluster, names: Sequence[str]) -> None:
+    """Clients still reach names, and the connections that names open still work."""
+    drop_links(cluster, list_inbound_links(names, cluster.names))
+
+
+def drop_store_responses(cluster: LocalCluster, names: Sequence[str]) -> None:
+    """The store executes the requests on open connections, but names never learn the results."""
+    drop_links(cluster, list_outbound_links(names, cluster.blob_servers), "reply")
+
+
+def slow_uploads(cluster: LocalCluster, names: Sequence[str]) -> None:
+    slow_links(cluster, list_outbound_links(names, cluster.blob_servers), "original", SLOW_LINK_BYTES_PER_SECOND)
+
+
+def slow_all_links(cluster: LocalCluster, names: Sequence[str]) -> None:
+    links = list_outbound_links(names, cluster.names) + list_inbound_links(names, cluster.names)
+    slow_links(cluster, links, None, SLOW_LINK_BYTES_PER_SECOND)
+
+
+def slow_store(cluster: LocalCluster, names: Sequence[str]) -> None:
+    slow_links(cluster, list_inbound_links(names, cluster.names), None, SLOW_STORE_BYTES_PER_SECOND)
+
+
 def select_node(cluster: LocalCluster) -> list[str]:
     return [random.choice(cluster.nodes)]
 
@@ -102,4 +154,11 @@ FAULTS = {
     "two-empty-node-disks": Fault("storage_node", erase_disks, lambda cluster: random.sample(cluster.nodes, 2)),
     "blob-leader-pause": Fault("blob_server", pause_processes, select_blob_leader),
     "cluster-outage": Fault("cluster", interrupt_processes, lambda cluster: cluster.names),
+    "log-leader-inbound-partition": Fault("storage_node", block_inbound_calls, select_log_leader),
+    "log-leader-slow-upload": Fault("storage_node", slow_uploads, select_log_leader),
+    "node-outbound-partition": Fault("storage_node", block_calls_to_peers, select_node),
+    "blob-leader-inbound-partition": Fault("blob_server", block_inbound_calls, select_blob_leader),
+    "node-slow-link": Fault("storage_node", slow_all_links, select_node),
+    "log-leader-lost-store-responses": Fault("storage_node", drop_store_responses, select_log_leader),
+    "slow-store": Fault("slow_store", slow_store, lambda cluster: cluster.blob_servers),
 }

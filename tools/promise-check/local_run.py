@@ -1,4 +1,4 @@
-"""Starts a cluster on this machine, records its clients under faults, and checks the records. Needs root, ip and nft."""
+"""Starts a cluster on this machine, records its clients under faults, and checks the records. Needs root, ip, tc and nft."""
 
 import argparse
 import json
@@ -39,6 +39,8 @@ def start_client(cluster: LocalCluster, name: str, scenario_names: list[str] | N
         options += [f"--store-endpoint={cluster.store_endpoints[0]}"]
     if name == "statements":
         options += [f"--executable={cluster.executable}", f"--admin-token-file={cluster.admin_token_file}"]
+    if command == ["statements"]:
+        options += [f"--postgres-address=127.0.0.1:{cluster.ports[node] + 2}" for node in cluster.nodes]
     if command == ["statements"] and scenario_names:
         options += ["--scenario", *scenario_names]
     return subprocess.Popen([*CHECKER, *command, *options])

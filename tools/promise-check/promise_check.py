@@ -17,8 +17,9 @@ from checker import check_events
 from model import Event
 from monitor import Monitor, open_bucket
 from monitor_checker import MAX_GAP_SECONDS, MonitorChecker
+from postgres_connection import PostgresConnection
 from recorder import Recorder
-from scenario_registry import SCENARIOS, TENANT_SCENARIOS, repeat_scenario
+from scenario_registry import POSTGRES_SCENARIOS, SCENARIOS, TENANT_SCENARIOS, repeat_scenario
 from workload import PROFILES, Workload
 
 
@@ -50,8 +51,14 @@ def record_load(arguments: argparse.Namespace) -> int:
 
 
 def record_scenarios(arguments: argparse.Namespace) -> int:
+    token = arguments.token_file.read_text().strip()
+    connections = [PostgresConnection(address, token) for address in arguments.postgres_address]
+    scenarios_by_name = SCENARIOS | {name: partial(each, connections) for name, each in POSTGRES_SCENARIOS.items()}
+    names = arguments.scenario or list(scenarios_by_name)
+    if not connections and (postgres_names := [name for name in names if name in POSTGRES_SCENARIOS]):
+        sys.exit(f"--postgres-address is required for scenarios={postgres_names}")
     recorder, is_stopped = start_record(arguments, {"kind": "statements_header"})
-    scenarios = [SCENARIOS[name] for name in arguments.scenario or SCENARIOS]
+    scenarios = [scenarios_by_name[name] for name in names]
     if arguments.admin_token_file:
         scenarios += [partial(check, arguments.executable, arguments.admin_token_file) for check in TENANT_SCENARIOS]
     recorder.run_tasks([partial(repeat_scenario, scenario, recorder, is_stopped) for scenario in scenarios])
@@ -114,7 +121,13 @@ def parse_arguments() -> argparse.Namespace:
 
     statements = commands.add_parser("statements", parents=[new_record], help="run and record statement scenarios")
     statements.add_argument(
-        "--scenario", nargs="+", choices=SCENARIOS, help="one thread for each; default: all that the product promises"
+        "--scenario",
+        nargs="+",
+        choices=[*SCENARIOS, *POSTGRES_SCENARIOS],
+        help="one thread for each; default: all that the product promises",
+    )
+    statements.add_argument(
+        "--postgres-address", action="append", default=[], help="HOST:PORT; repeat it for each storage node"
     )
     statements.add_argument("--admin-token-file", type=Path, help="adds the scenarios that create and delete tenants")
     statements.add_argument("--executable", type=Path, default="bin/mergepool", help="the mergepool command")

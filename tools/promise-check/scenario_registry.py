@@ -9,13 +9,16 @@ from functools import partial
 import scenarios
 from contention_scenarios import check_guarded_subqueries, check_serial_updates
 from history_scenarios import BLIND_STEPS, STATEMENT_STEPS, record_history
+from large_write_scenario import record_large_history
 from order_scenarios import check_feed_beside_update, check_truncation_order, check_write_skew
 from recorder import Recorder
 from reference_scenario import check_definitions, check_writes
 from refusal_scenarios import check_refused_versions, check_refused_writes
 from repeat_scenarios import check_changes_between_attempts, check_large_repeats
 from statement_client import StatementClient, ViolationError
+from stream_scenario import record_stream_history
 from tenant_scenario import check_open_calls, check_tenant_deletion
+from transaction_scenarios import record_concurrent_transactions, record_transaction_history
 
 Scenario = Callable[[StatementClient, threading.Event], None]
 
@@ -42,6 +45,13 @@ SCENARIOS: dict[str, Scenario] = {
     "truncation-order": check_truncation_order,
     "write-skew": check_write_skew,
     "feed-beside-update": check_feed_beside_update,
+    "stream-history": record_stream_history,
+}
+# These also take the connections of the PostgreSQL protocol, as their first argument.
+POSTGRES_SCENARIOS = {
+    "transaction-history": record_transaction_history,
+    "concurrent-transactions": record_concurrent_transactions,
+    "large-history": record_large_history,
 }
 # These also take the mergepool command and the admin token's file, as their first arguments.
 TENANT_SCENARIOS = (check_tenant_deletion, check_open_calls)

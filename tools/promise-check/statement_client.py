@@ -1,5 +1,6 @@
 """Sends each request several times to different nodes, and records how its outcome compares with the expected one."""
 
+import copy
 import itertools
 import random
 import time
@@ -48,6 +49,12 @@ class StatementClient:
         self.round_id = round_id
         self.batch_numbers = itertools.count(1)
         self.recent_requests: deque[str] = deque(maxlen=200)
+
+    def with_connections(self, connections: list) -> "StatementClient":
+        """Returns a client of the same round that sends its requests through connections."""
+        client = copy.copy(self)
+        client.connections = connections
+        return client
 
     def create_request_id(self) -> RequestId:
         return self.round_id, next(self.batch_numbers)
@@ -120,6 +127,12 @@ class StatementClient:
     def ingest_rows(self, table_name: str, columns: dict[str, Sequence]) -> None:
         rows = pyarrow.table(columns)
         self.complete_request(f"ingest {len(rows)} rows into {table_name}", self.create_ingest(table_name, rows))
+
+    def record_query(self, sql: str) -> Event:
+        """Returns the address, start, end and rows of the attempt that succeeded."""
+        (attempt,) = self.send_request(sql, lambda node, timeout_seconds: node.run_statement(sql, timeout_seconds))
+        self.check_outcome(attempt, ("ok",))
+        return {key: attempt[key] for key in ("address", "start", "end")} | {"rows": attempt["result"]}
 
     def run_query(self, sql: str) -> list[list]:
         return self.complete_request(sql, lambda node, timeout_seconds: node.run_statement(sql, timeout_seconds), 1)
