@@ -28,7 +28,9 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -310,6 +312,31 @@ public final class BodyStoreTest {
 
         try (BodyStore recovered = openImage(imageDirectory)) {
             assertHasBody(recovered, 100);
+        }
+    }
+
+    @Test
+    void completesShortWriteWhileLongOnesBlockAllTheirThreads() throws Exception {
+        CountDownLatch blockedWrites = new CountDownLatch(3);
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        disk.writeListener = () -> {
+            if (Thread.currentThread().getName().startsWith("blob-bulk-write")) {
+                blockedWrites.countDown();
+                release.join();
+            }
+        };
+        try (BodyStore store = openStore()) {
+            try {
+                for (int index = 0; index < 3; index++) {
+                    var _ = startWrite(store, 9_000_000 + index, Chunks.MAX_CHUNK_BYTES, false);
+                }
+                blockedWrites.await();
+
+                startWrite(store, 300_000, 300_000, false).get(1, TimeUnit.MINUTES);
+            } finally {
+                release.complete(null);
+            }
+            assertHasBody(store, 300_000);
         }
     }
 
