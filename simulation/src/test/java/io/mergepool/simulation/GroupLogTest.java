@@ -22,6 +22,7 @@ import io.mergepool.simulation.SimulatedBucket.Operation;
 import io.mergepool.store.StoredMessages;
 import io.mergepool.store.TransferClass;
 import io.mergepool.testsupport.DetectsRemoval;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -373,6 +374,14 @@ class GroupLogTest {
         }
         appendRows(second, 1, 2);
         return simulator.waitForResult(first.host.readStatus());
+    }
+
+    @Test
+    @ExpectedFailure("An owner that no leader answers cannot count the rows that the leader has accepted for it")
+    void partitionedOwnerReportsAllAcknowledgedRows() {
+        NodeStatus status = readStatusOfPartitionedOwner(false);
+
+        assertThat(status.getBacklogRowCount()).isGreaterThanOrEqualTo(script.expectedRows.size());
     }
 
     @ParameterizedTest

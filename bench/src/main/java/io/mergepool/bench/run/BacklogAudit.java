@@ -3,8 +3,6 @@ package io.mergepool.bench.run;
 import io.mergepool.client.MergepoolClient;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.protocol.AdminServiceGrpc;
-import io.mergepool.protocol.FileKind;
-import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.ManifestSummary;
 import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.TableReference;
@@ -24,6 +22,7 @@ final class BacklogAudit {
     private final List<TableReference> tables;
     private final long preloadedRowCount;
     private final Failures failures;
+    private final BacklogComparison comparison;
     private final AtomicInteger auditCount = new AtomicInteger();
 
     BacklogAudit(BenchCluster cluster, List<TableReference> tables, long preloadedRowCount, Failures failures) {
@@ -31,16 +30,14 @@ final class BacklogAudit {
         this.tables = tables;
         this.preloadedRowCount = preloadedRowCount;
         this.failures = failures;
+        this.comparison = new BacklogComparison(preloadedRowCount);
     }
 
     int getAuditCount() {
         return auditCount.get();
     }
 
-    /**
-     * Under load, requires the reported backlog to be at least the operations acknowledged before the report less those
-     * covered after it. A node that is cut off from its log leader reports a range, whose upper end counts. Does nothing if a node is unreachable, or if a shard changes its owner meanwhile.
-     */
+    /** Runs a {@link BacklogComparison}, unless a node is unreachable or a shard changes its owner meanwhile. */
     void auditUnderLoad(long acknowledgedCount, double seconds) {
         try {
             MergepoolClient client = cluster.getAdminClient().withRetryTimeout(RETRY_TIMEOUT);
@@ -56,16 +53,8 @@ final class BacklogAudit {
                 return;
             }
             auditCount.incrementAndGet();
-            long reportedCount = nodes.stream()
-                    .mapToLong(node -> node.getBacklogRowCount() + node.getMaxUnfetchedRowCount())
-                    .sum();
-            long uncoveredCount = preloadedRowCount + acknowledgedCount - countCoveredOperations(manifests);
-            if (reportedCount < uncoveredCount) {
-                failures.addFailure(
-                        Failures.Kind.BACKLOG_AUDIT,
-                        "load",
-                        "at %.1f s the nodes reported a backlog of %d rows, but the manifests leave %d uncovered"
-                                .formatted(seconds, reportedCount, uncoveredCount));
+            for (String defect : comparison.findDefects(acknowledgedCount, earlierManifests, nodes, manifests)) {
+                failures.addFailure(Failures.Kind.BACKLOG_AUDIT, "load", "at %.1f s %s".formatted(seconds, defect));
             }
         } catch (MergepoolException _) {
             // A fault is in progress. getAuditCount shows how many audits completed.
@@ -75,7 +64,7 @@ final class BacklogAudit {
     /** After a drain, requires the manifests to cover each acknowledged operation exactly once. */
     void auditAfterDrain(long acknowledgedCount) {
         auditCount.incrementAndGet();
-        long coveredCount = countCoveredOperations(fetchManifests(cluster.getAdminClient()));
+        long coveredCount = BacklogComparison.countCoveredOperations(fetchManifests(cluster.getAdminClient()));
         if (coveredCount != preloadedRowCount + acknowledgedCount) {
             failures.addFailure(
                     Failures.Kind.BACKLOG_AUDIT,
@@ -96,15 +85,5 @@ final class BacklogAudit {
         return manifests.stream()
                 .map(manifest -> manifest.getEpoch() + ":" + manifest.getOwnerName())
                 .toList();
-    }
-
-    private static long countCoveredOperations(List<ManifestSummary> manifests) {
-        return manifests.stream()
-                .mapToLong(manifest -> manifest.getFlushedSequence()
-                        - manifest.getFilesList().stream()
-                                .filter(file -> file.getKind() == FileKind.DELTA)
-                                .mapToLong(FileMetadata::getRowCount)
-                                .sum())
-                .sum();
     }
 }
