@@ -119,6 +119,7 @@ final class BlindWriter {
             int streamIndex, CommitRequest request, Runnable cancellationCheck) {
         BulkCommit commit =
                 host.createBulkCommit(streamIndex, request.getRecord().getTenantName());
+        cluster.bucketChecker.pinStagedFiles(commit.getFilePrefix(), host.getNodeId());
         CommitRequest.Builder header = request.toBuilder();
         for (TableWrite.Builder write : header.getWritesBuilderList()) {
             ShardId.Builder shard = ShardId.newBuilder().setTableId(write.getTableId());
@@ -134,7 +135,10 @@ final class BlindWriter {
                         cluster.table.schema().versioning() != null,
                         cancellationCheck,
                         record -> host.commitRecord(streamIndex, record, _ -> cancellationCheck.run()))
-                .whenComplete((_, _) -> commit.close());
+                .whenComplete((_, _) -> {
+                    cluster.bucketChecker.unpinStagedFiles(commit.getFilePrefix());
+                    commit.close();
+                });
     }
 
     /** Completes when the rows are durable, and visible in {@code shard}, which this node must serve. */

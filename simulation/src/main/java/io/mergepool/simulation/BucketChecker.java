@@ -77,6 +77,9 @@ final class BucketChecker implements SimulatedBucket.Listener {
     private final Map<String, ShardHistory> historiesByKey = new TreeMap<>();
     private final Set<String> liveNames = new HashSet<>();
     private final Set<String> retiredNames = new HashSet<>();
+    /** For each open bulk commit, by the prefix of its staged files. */
+    private final Map<String, String> coordinatorIdsByPrefix = new TreeMap<>();
+
     private final Set<String> revokedNodeIds = new HashSet<>();
     /** The earliest simulated time at which an observer may consider each stored lease expired. */
     private final Map<String, Long> expiryNanosByNodeId = new TreeMap<>();
@@ -138,6 +141,15 @@ final class BucketChecker implements SimulatedBucket.Listener {
     /** Call it before the store refuses a flush. A manifest may then lack the rows of the drops that are logged after its position. */
     void allowEarlyDrops() {
         allowsEarlyDrops = true;
+    }
+
+    /** The files stay pinned until {@link #unpinStagedFiles}, or until the lease of {@code coordinatorId} is revoked. */
+    void pinStagedFiles(String prefix, String coordinatorId) {
+        coordinatorIdsByPrefix.put(prefix, coordinatorId);
+    }
+
+    void unpinStagedFiles(String prefix) {
+        coordinatorIdsByPrefix.remove(prefix);
     }
 
     boolean isRevoked(String nodeId) {
@@ -403,6 +415,10 @@ final class BucketChecker implements SimulatedBucket.Listener {
     public void handleDelete(String key) {
         simulator.checkInvariant(!liveNames.contains(key), Invariant.NO_LIVE_FILE_DELETED, () -> key);
         if (SimulatedCluster.isStagedFile(key)) {
+            coordinatorIdsByPrefix.forEach((prefix, coordinatorId) -> simulator.checkInvariant(
+                    !key.startsWith(prefix) || isRevoked(coordinatorId),
+                    Invariant.NO_PINNED_FILE_DELETED,
+                    () -> key + " belongs to an open bulk commit of " + coordinatorId));
             return;
         }
         for (SimulatedNode node : cluster.getNodes()) {

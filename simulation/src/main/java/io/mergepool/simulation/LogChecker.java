@@ -11,18 +11,21 @@ import io.mergepool.shard.wal.SlotCodec;
 import io.mergepool.simulation.InvariantViolation.Invariant;
 import io.mergepool.store.StoredMessages;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.ObjLongConsumer;
 
 /** Reads the committed slots of the first log stream in order, checks that each blind write had credit or a grant, and that the stored record trims a slot before it is deleted. */
 final class LogChecker implements SimulatedBucket.Listener {
+    /** The stored room is rounded down, so its row count is also 0 while the credit is one or two rows. */
+    private static final long MAX_ROW_COUNT_ROUNDED_TO_ZERO = 2;
+
     private final Simulator simulator;
     private final Map<String, LogSlot> uncheckedSlotsByKey = new HashMap<>();
     private final Map<StreamRecord, String> firstKeysByRecord = new HashMap<>();
-    private final Set<ShardId> shardsWithCredit = new HashSet<>();
+    /** The most rows that an entry without a grant may have. */
+    private final Map<ShardId, Long> maxRowCountsByShard = new HashMap<>();
+
     private StreamRecord previousRecord = StreamRecord.getDefaultInstance();
     private ObjLongConsumer<LogSlot> slotHandler = (_, _) -> {};
     private long nextSlot;
@@ -94,20 +97,25 @@ final class LogChecker implements SimulatedBucket.Listener {
     private void checkSlot(LogSlot slot) {
         slotHandler.accept(slot, nextSlot);
         // Credit may be given and withdrawn within one slot.
-        slot.getCreditsList().forEach(credit -> shardsWithCredit.add(credit.getShard()));
+        slot.getCreditsList().forEach(credit -> maxRowCountsByShard.put(credit.getShard(), Long.MAX_VALUE));
         for (LogSection section : slot.getSectionsList()) {
+            long maxRowCount = maxRowCountsByShard.getOrDefault(section.getShard(), 0L);
             simulator.checkInvariant(
-                    shardsWithCredit.contains(section.getShard())
-                            || section.getEntriesList().stream()
-                                    .allMatch(entry -> entry.getAttachment() != 0
-                                            || entry.getHasGrant()
-                                            || entry.getRowCount() == 0),
+                    section.getEntriesList().stream()
+                            .allMatch(entry -> entry.getAttachment() != 0
+                                    || entry.getHasGrant()
+                                    || entry.getRowCount() <= maxRowCount),
                     Invariant.NO_APPEND_WITHOUT_CREDIT,
                     () -> getSlotKey(nextSlot));
         }
-        // The stored room is rounded down, so its row count is also 0 while the credit is one or two rows.
-        slot.getCreditsList().stream()
-                .filter(credit -> credit.getRoom().equals(LogVolume.getDefaultInstance()))
-                .forEach(credit -> shardsWithCredit.remove(credit.getShard()));
+        slot.getCreditsList()
+                .forEach(credit -> maxRowCountsByShard.put(credit.getShard(), getMaxRowCount(credit.getRoom())));
+    }
+
+    private static long getMaxRowCount(LogVolume room) {
+        if (room.getRowCount() > 0) {
+            return Long.MAX_VALUE;
+        }
+        return room.getExpandedBytes() > 0 ? MAX_ROW_COUNT_ROUNDED_TO_ZERO : 0;
     }
 }

@@ -28,6 +28,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -83,10 +84,10 @@ final class RandomScenario {
         if (workload == Workload.SHARDS && simulator.drawBoolean(0.25)) {
             table = table.addVersioning(Duration.ofSeconds(simulator.drawElement(List.of(1, 5))));
         }
-        cluster = new SimulatedCluster(
-                simulator,
-                table,
-                drawConfiguration(simulator, workload == Workload.STATEMENTS && simulator.drawBoolean(0.3)));
+        boolean hasSmallNode = workload == Workload.STATEMENTS && simulator.drawBoolean(0.3);
+        Predicate<String> isSmallNode = name -> hasSmallNode && name.equals("node1");
+        cluster = new SimulatedCluster(simulator, table, drawConfiguration(simulator, isSmallNode));
+        cluster.mayUnloadShards = isSmallNode;
         logChecker = new LogChecker(simulator);
         cluster.bucket.addListener(logChecker);
         placement = new Placement(cluster, references);
@@ -95,10 +96,10 @@ final class RandomScenario {
     /**
      * Lease and attempt timing are the production defaults. Sizes are tiny, so that every policy rule applies.
      *
-     * @param hasSmallNode whether node1 has too little memory for the backlog of another node, and so leaves shards unloaded
+     * @param isSmallNode whether the node of a name has too little memory for the backlog of another node, and so leaves shards unloaded
      */
     private static Function<String, ShardHostConfiguration> drawConfiguration(
-            Simulator simulator, boolean hasSmallNode) {
+            Simulator simulator, Predicate<String> isSmallNode) {
         BacklogBound bound = new BacklogBound(
                 simulator.drawElement(List.of(60L, 200L, 2000L)), 1 << 20, simulator.drawElement(List.of(12L, 1000L)));
         LogConfiguration log = new LogConfiguration(
@@ -136,7 +137,7 @@ final class RandomScenario {
                 name,
                 name,
                 StoreLocation.getDefaultInstance(),
-                hasSmallNode && name.equals("node1")
+                isSmallNode.test(name)
                         ? new BacklogBound(bound.maxRowCount(), SMALL_BACKLOG_BYTES, bound.maxFileCount())
                         : bound,
                 ShardHostConfiguration.DEFAULT_LEASE,

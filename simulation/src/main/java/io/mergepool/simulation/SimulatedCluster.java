@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,9 @@ final class SimulatedCluster {
 
     /** Applies to the nodes that start later. */
     Supplier<MemoryManager> memoryFactory = MemoryManager::createUnlimited;
+
+    /** Whether the node of a name may have too little memory for its shards, and so refuse reads. */
+    Predicate<String> mayUnloadShards = _ -> true;
 
     /** Applies to later claims. After a change, shards are in another stream, as after an upgrade from format version 3. */
     ToIntFunction<ShardId> homeStreams = _ -> 0;
@@ -85,7 +89,7 @@ final class SimulatedCluster {
         schedulerProcess.kill();
     }
 
-    /** A coordinator aborts its bulk commit by deleting such files, so nothing pins them. */
+    /** A coordinator aborts its bulk commit by deleting such files, so only the open commit pins them, and no reader does. */
     static boolean isStagedFile(String key) {
         return key.startsWith(BucketLayout.getStagingPrefix(GROUP_NAME));
     }

@@ -267,7 +267,7 @@ final class SimulatedNode {
         try {
             return Optional.of(host.acquireSnapshot(shard));
         } catch (MergepoolException error) {
-            if (error.getCode() == ErrorCode.RETRY_LATER) {
+            if (error.getCode() == ErrorCode.RETRY_LATER && cluster.mayUnloadShards.test(process.getName())) {
                 simulator.recordEvent("read of unloaded shard", "");
             } else {
                 simulator.checkInvariant(

@@ -109,8 +109,7 @@ public final class BulkCommit implements AutoCloseable {
     /** Stores {@code encodedBatches}, which have at least one row, as the next rows of {@code shard}. Completes when they are stored. */
     public CompletableFuture<Void> stageRows(ShardId shard, List<byte[]> encodedBatches) {
         List<FileMetadata> files = filesByShard.computeIfAbsent(shard, _ -> new ArrayList<>());
-        String name = BucketLayout.getStagingPrefix(context.configuration.groupName()) + bulkId + "-" + uploads.size()
-                + ".delta";
+        String name = getFilePrefix() + uploads.size() + ".delta";
         EncodedFile file = DeltaFile.writeEncoded(
                 name, encodedBatches, files.isEmpty() ? 1 : files.getLast().getMaxSequence() + 1);
         if (file.metadata().getMaxSequence() > MAX_SHARD_ROW_COUNT) {
@@ -137,6 +136,11 @@ public final class BulkCommit implements AutoCloseable {
 
     public boolean hasRows() {
         return !filesByShard.isEmpty();
+    }
+
+    /** Returns the start of the name of each staged file. */
+    public String getFilePrefix() {
+        return BucketLayout.getStagingPrefix(context.configuration.groupName()) + bulkId + "-";
     }
 
     /** Leaves the last staged file of {@code shard} out of the commit. */
