@@ -23,7 +23,7 @@ final class WorkloadTest {
     void appliesDefaults() throws IOException {
         Workload workload = Workload.readResource("demo.json");
 
-        assertThat(workload.cluster()).isEqualTo(new ClusterShape(2, 2, 2, 1, 3, 3, 0, Map.of(), Map.of()));
+        assertThat(workload.cluster()).isEqualTo(new ClusterShape(2, 1, 2, 1, 3, 3, 0, Map.of(), Map.of()));
         assertThat(workload.limits().maxDiskBytes()).isEqualTo(15_000_000_000L);
         assertThat(workload.tenantGroups().getLast().writerCount()).isEqualTo(1);
         assertThat(workload.tenantGroups().getLast().deleteSkew()).isEqualTo(Skew.UNIFORM);
