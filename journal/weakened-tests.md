@@ -1,6 +1,6 @@
 # Tests that were changed after a failure
 
-Each change was reviewed from its diff by someone who did not make it. No benchmark was run again for this review.
+Each change was reviewed from its diff by someone who did not make it. No benchmark was run again for this review. The last reviewed commit is in the heading of the last section.
 
 ## Before 0.2.0
 
@@ -43,6 +43,50 @@ not listed.
 | A timeout in `NodeGroupTest` rose from 120 to 180 s, `TestGroup` gave a restarted node an empty cache, and `GroupLogTest` accepted a range of rows | **Restored**, all three |
 | The storage module's `RandomTable` always had a partition column | Restored. Only the test of partition drops has that column |
 | The simulation's removals follow the changed code | Every rule of 63109b80 remains |
+
+## From 0.3.0 to 0.4.0
+
+These changes had no independent review when they were released. A model that made none of them judged them later. Its restorations have had no second review.
+
+| Change | Verdict |
+|---|---|
+| 303aeb8a `BacklogAudit` compares the top of a stale node's range | **Weaker, and restored in part.** That range, up to the node's whole free room, also hid too low a figure of any other node. A stale node may now lack only the rows acknowledged since its last current status, and each node must report at least its own delta files (`BacklogComparisonTest`). The exact figure that 0.3.0's audit demanded of a cut-off node is an open bug |
+| 303aeb8a rewrote the expected failure `GroupLogTest.partitionedOwnerReportsAllAcknowledgedRows` to pass | **Restored** as an expected failure, beside the test of the range |
+| c71f81bc, 98e40351: the demo, which kills an executor, starts two instead of one | **Restored.** With one, it passed 3 of 3 runs on two cores. The sale then meets the backlog bound while the executor is replaced, and the write p99 is 4 to 5 s |
+| 27038f8b: `NO_PINNED_FILE_DELETED` exempts staged files | **Restored.** A coordinator aborts by deleting them, so a reader pins none. But any deletion was accepted. Now the commit must be closed, or its coordinator's lease revoked |
+| 27038f8b, de10817e: it exempts outputs in shards with a table edit, and those of resumed jobs | Both exemptions are gone since 20fdd70c, which fixed the product. One remains: an output that never was live, of an earlier epoch, and of no job that its reader has |
+| 27038f8b: a read may get `RETRY_LATER` | **Restored.** Any node could refuse any read. Now only the node with too little memory may, in the seeds that have one |
+| de10817e: credit ends when the stored room is 0 in rows and bytes, instead of in rows | **Narrowed.** A stored room of 0 rows stands for at most two, so only an entry of up to two rows is accepted |
+| 89cf23d7: an entry without rows needs no credit | As strict: it adds nothing to the backlog, and table edits must pass at the bound |
+| 49ba16e5: the network duplicates no commit call | Acceptable: a refusal relies on it, and `GrpcChannels` disables gRPC's retries. Clients' repeats and late calls remain |
+| 93ae1c31: the simulated client ignores an acknowledgement after it has sent a repeat to another stream | More lenient, and acceptable: only the upgrade to format version 4 changes a stream, and no node runs across it |
+| f026dcee: one more poll before the final merge check | As strict: the same end state is required |
+| 81aad931: the key index may take 18 bytes a row instead of 17 | **Weaker,** and it stays: it is the cost of a new layout, which the changelog states |
+| d6d0091a: a drain test queries before it asserts the owners | **Weaker** as 9a0ba501 is: a drain returns at the release, and not at the next claim |
+| c9f7edbc, 972dc84c, eec738c8: timing of `RaftRequestHandlerTest`, `TenantIsolationTest` and `IngestStreamTest`; f1da3c9e, 4cf14725, 53766d56 | An earlier audit by reading found no weaker assertion. Not reviewed again |
+| Eleven test classes and 32 safety rules were deleted with the mechanisms that they covered | That audit read a sample. **Nothing maps them to successors** |
+
+### The 13 simulation failures that were put down to errors of the checks
+
+Their seeds and outputs were not kept, so **they cannot be listed or replayed one by one.** The history has these seven changes that made a check accept more,
+from the first simulation of statements as commit records to the release. Which failure led to which change is not known.
+
+| Commit | What the check had reported, inferred from the diff | Error of the check? |
+|---|---|---|
+| 89cf23d7 | An entry without rows had no credit | Yes |
+| 27038f8b | A staged file was deleted while it was read | Yes, but the exemption was too wide |
+| 27038f8b | A read got `RETRY_LATER` | Yes, but the exemption was too wide |
+| 27038f8b, de10817e | An install that was being prepared read a deleted output | **No.** The product did not pin it; 898a142c and 20fdd70c fixed that. No wrong answer was seen |
+| de10817e | An entry was logged at a stored room of 0 rows | Yes, but the exemption was too wide |
+| f026dcee | A shard was not fully merged, directly after its last swap | Yes |
+| 93ae1c31 | A repeat in another stream followed the client's next write | Yes: the product has no such history |
+
+### Reproductions whose trigger no longer exists
+
+| Case | Successor |
+|---|---|
+| `log/missing_ledger_blocks_shard` | `request_index_cases.py lost-runs` on real processes; `DeduplicationIndexTest.lostProducerRunRefusesNewProducerAndBlocksNoQuery` and `namesLostObjectUntilItIsRestored` |
+| `cross_cutting/expired_request_id_discards_rows` | `request_index_cases.py expired-id`, which also requires that the id expires; `LedgerExpiryTest.statementWithExpiredIdStoresTheRowsThatItReports` |
 
 ## Since 0.4.0
 
@@ -122,8 +166,34 @@ An independent model tester judged every changed test from its diff, and ran non
 | 80d783b2 `SimulatedNode`: refusals of an assembler were exempt from `NO_APPEND_OF_REVOKED_NODE` | Narrowed to an assembler's return of a record |
 | 80d783b2 `SimulatedNode`: a receiver reads a peer's lease at its first call | More lenient. It now does so for half of the peers |
 | bfb4329e `BucketChecker` compares a bulk commit's rows once its overlap is flushed | Necessary, and **slightly weaker:** no seed has to reach that, and 3 of 400 did |
-| 8347bd35 `BodyStoreTest.completesShortWriteWhileLongOnesBlockAllTheirThreads` deleted | **Its property is gone:** three hung large writes now block a short one. `BulkIoQueueTest` checks only the queue's order |
+| 8347bd35 `BodyStoreTest.completesShortWriteWhileLongOnesBlockAllTheirThreads` deleted | Its property was gone: three hung large writes blocked a short one. **Restored** unchanged, with a [fix](bugs/hung-large-writes-block-short-one.md) |
 | 6e38bee7 `RandomScenarioTest`: the expected events may occur in 600 seeds instead of 150 | Formally weaker. Every further seed is checked too |
 | e2282469 `SimulatedStatement` releases its priority after a failure | More lenient, and what a node does |
 
-The three restorations have had no review.
+The restorations of `LostCacheWriteTest` and `SimulatedNode` were reviewed later, and are as strict as they say.
+
+## From 75bb5450 to LAST_COMMIT
+
+A model that made none of these changes judged every changed line of an existing test, checker or workload from its diff. Removed `@ExpectedFailure` marks, added cases and new signatures are not listed.
+
+| Change | Verdict |
+|---|---|
+| 601b6806 `ReplicaTest`: a body that is damaged on all servers gives `CORRUPT_DATA` instead of `UNAVAILABLE` | As strict: that was the bug, and a new test keeps `UNAVAILABLE` while a holder is down |
+| 601b6806 `PoolRecordsTest` expects no reservation instead of an empty message | As strict: the message now has a version |
+| dc88438b `LimitsTest` drops the 40 nested `NULL IN` | Stricter: `DeferredErrorTest` requires their result and a linear plan |
+| 0a01975e `SnapshotTrackerTest`, `QueryInFlightTest` | As strict: the former expected failure passes at its old size, and a larger one replaces it. The cancellation test has eight times the rows, to still reach the limit |
+| 7622978c `BacklogTest.keepsReserveWhileLeadersHoldCredit`, an expected failure, deleted | Stricter: `CreditTest.keepsReserveWhileLeaderHoldsCredit` passes with a real leader |
+| 7622978c `AtomicAdmissionTest`: a statement of 950 rows instead of 900, and another rule | As strict: it must still exceed the room, which is larger, and `CreditTest` detects the former rule's removal |
+| 7622978c `InstallStepTest` fixes the delay of background tasks at 10 ms | **Slightly weaker:** the same ranges, but no delayed task. The range of the total has no margin for one |
+| a3e1c8f4 `RepeatedDropTest` waits 2 s for an install instead of 1 s | **Slightly weaker,** and it stays: the simulated node itself delays a task by up to 1.5 s. The limits on the whole merge are unchanged |
+| a3e1c8f4 `TableEditTest`, `PartitionDropTest`, `AttemptChecker`: a merge's result is accepted after a partition drop | Follows the fix. The rows are still compared, and a truncation still fences |
+| 20fdd70c `FILES_EQUAL_REFERENCE` lets a manifest lack rows whose drop is logged after its position | More lenient, as the fix needs: only for those rows, and only after the store has refused a flush. No earlier seed has that fault |
+| 20fdd70c, 8ee19fde: two exemptions of `NO_PINNED_FILE_DELETED` are gone, and a bulk commit's rows are compared before its overlap is flushed | Stricter. That also restores bfb4329e |
+| bd235780 `LogRollbackTest` finds the kept rows in an archive instead of their slot | Stricter: it compares their content, and restarts the owner |
+| 74ff76ef `BulkCommitTest`: the bulk commit with a conflict is a statement instead of an ingest | As strict: an ingest no longer conflicts with a statement, which `BLIND_BULK_COMMIT_IGNORES_STATEMENTS` guards. The feed's row now wins, as documented for statements |
+| 74ff76ef `LeaderFairnessTest` expects `KEY_CONFLICT`; `StatementClient` makes a tenth of its statements transactions; statements end after 5 min | As strict or wider. `PROGRESS` allows only 2 min. The new draw changes what each fixed seed runs |
+| 43bb2e4a `PREFETCH_REQUIRES_LIVE_FILES` is detected by a test instead of a seed | As strict |
+| `SlotAssemblyTest` keeps recording requests after a release | As strict |
+| db5f1bee `WriteThrottleTest` and 03d35a74 `TenantChangesTest` deleted | Their code is deleted too |
+| `GroupQueryRunnerTest`, `QueryLifecycleTest` and `ScriptedCluster` since c9f7edbc | As strict: helpers, signatures, and parameters whose defaults keep the old behavior |
+| `RequestLedgerTest` and `BulkCommitTest` since c9f7edbc | The verdicts above hold. Each rewritten test still has its `@DetectsRemoval`, which shows that it forces its order |

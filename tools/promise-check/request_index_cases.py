@@ -4,6 +4,7 @@ An assertion fails on a violation, and RuntimeError means that the case could no
 """
 
 import argparse
+import contextlib
 import os
 import struct
 import subprocess
@@ -17,10 +18,12 @@ from local_faults import erase_disks
 from model import Event
 from monitor import open_bucket
 from pyarrow import fs
-from recorder import LONG_WRITE_TIMEOUT_SECONDS, Recorder, run_request
+from recorder import WRITE_TIMEOUT_SECONDS, Recorder, run_request
+from statement_client import RETRIABLE_OUTCOMES
 
 # Above the 2,048 requests after which the leader writes an index checkpoint.
 PRODUCER_COUNT = 3000
+MAX_ATTEMPT_COUNT = 15
 HOUR_SECONDS = 3600
 MAX_CLOCK_STEP_COUNT = 8
 
@@ -36,11 +39,17 @@ def check_lost_runs(cluster: LocalCluster) -> None:
         recorder = create_recorder(cluster)
 
         def ingest_key(key: int) -> Event:
+            """Returns the first attempt with a final outcome, or the last one."""
             rows, request_id = pyarrow.table({"id": [key]}), (f"producer-{key}", 1)
-            return run_request(
-                recorder.connections[0],
-                lambda node: node.ingest_rows("orders", rows, LONG_WRITE_TIMEOUT_SECONDS, request_id),
-            )
+            for _ in range(MAX_ATTEMPT_COUNT):
+                attempt = run_request(
+                    recorder.connections[0],
+                    lambda node: node.ingest_rows("orders", rows, WRITE_TIMEOUT_SECONDS, request_id),
+                )
+                if attempt["outcome"] not in RETRIABLE_OUTCOMES:
+                    break
+                time.sleep(1)
+            return attempt
 
         recorder.execute_statement("CREATE TABLE IF NOT EXISTS orders (id BIGINT PRIMARY KEY)")
         if failures := [each for each in pool.map(ingest_key, range(PRODUCER_COUNT)) if each["outcome"] != "ok"]:
@@ -49,10 +58,15 @@ def check_lost_runs(cluster: LocalCluster) -> None:
         time.sleep(5)
         bucket = open_bucket(cluster.store_endpoints[0], "mergepool", cluster.secrets_file)
         keys = [file.path for file in bucket.get_file_info(fs.FileSelector("", recursive=True)) if file.is_file]
-        if not (run_keys := [key for key in keys if "/index/" in key and ".ledger" in key]):
+        # The last two are the checkpoint and its copy, which the leader writes after their runs.
+        if not (run_keys := sorted(key for key in keys if "/index/" in key)[:-2]):
             raise RuntimeError(f"The index has no run among keys={keys}")
         for key in run_keys:
-            bucket.delete_file(key)
+            # pyarrow then fails to create a directory marker.
+            with contextlib.suppress(OSError):
+                bucket.delete_file(key)
+            if bucket.get_file_info(key).is_file:
+                raise RuntimeError(f"{key=} was not deleted")
         erase_disks(cluster, cluster.nodes)
 
         row_count = PRODUCER_COUNT - 1
