@@ -25,5 +25,5 @@ The first guess was a livelock of bulk commits, because each such seed had dozen
 A trace of each attempt then showed the simulated client as a cause. It gave up after 2 s, ignored the later success, and started another attempt without cancelling the
 earlier one. A bulk commit takes over a second, so attempts arrived faster than they ended. In seed -1415, 104 attempts of two requests were running, and both had long been committed.
 
-After the faults, and throughout in negative seeds, the client now accepts a slow attempt's result, runs at most two attempts of a request, and cancels them once it is acknowledged.
-The fault phase of the other seeds and the limit of two minutes are unchanged.
+In negative seeds, the client now accepts a slow attempt's result, runs at most two attempts of a request, and cancels them once it is acknowledged.
+The other seeds keep the earlier client, because it triggers [an open bug](bugs/repeated-attempts-delay-each-other.md). The limit of two minutes is unchanged.

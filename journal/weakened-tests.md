@@ -194,6 +194,9 @@ A model that made none of these changes judged every changed line of an existing
 | 74ff76ef `LeaderFairnessTest` expects `KEY_CONFLICT`; `StatementClient` makes a tenth of its statements transactions; statements end after 5 min | As strict or wider. `PROGRESS` allows only 2 min. The new draw changes what each fixed seed runs |
 | 43bb2e4a `PREFETCH_REQUIRES_LIVE_FILES` is detected by a test instead of a seed | As strict |
 | `SlotAssemblyTest` keeps recording requests after a release | As strict |
+| 97f1e808 `StatementClient` accepts late results, runs two attempts at most and cancels the rest | **Weaker** for the existing seeds, whose `PROGRESS` check it spared the trigger of an open bug. **Restored** for them. The new negative seeds keep it, and so do not show what abandoned attempts cost bulk commits: 85 of 1,500 had failed with them |
+| `CallMemoryTest` waits 2 s for the client's buffers, on the production listener; `QueryInFlightTest` stops all nodes at once; `TableMemoryTest` has five times the rows | As strict or stricter. The smaller overlays need more rows to reach the same limit |
+| e780e676 `SharePropertyTest`: the total may exceed the limit, and the bound, by 0.012% for each tenant beyond three; a takeover exceeds the limit by at least 1%; an idle tenant's write can be smaller | **Weaker, and not restored,** because it follows the product: that commit keeps the documented share beside twelve tenants instead of a reserve for 16 minimum shares. Takeovers of less than 1% above the limit are no longer tested. One assertion is stricter |
 | db5f1bee `WriteThrottleTest` and 03d35a74 `TenantChangesTest` deleted | Their code is deleted too |
 | `GroupQueryRunnerTest`, `QueryLifecycleTest` and `ScriptedCluster` since c9f7edbc | As strict: helpers, signatures, and parameters whose defaults keep the old behavior |
 | `RequestLedgerTest` and `BulkCommitTest` since c9f7edbc | The verdicts above hold. Each rewritten test still has its `@DetectsRemoval`, which shows that it forces its order |

@@ -360,7 +360,7 @@ final class StatementClient implements Client {
      * each call timeout, which is faster than bulk commits can end.
      */
     private boolean limitsAttempts() {
-        return isStopping || hasFrequentBulkCommits;
+        return hasFrequentBulkCommits;
     }
 
     /** @param attempt gets a check that throws once the attempt is cancelled */
