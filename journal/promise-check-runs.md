@@ -9,3 +9,13 @@
 | `998d94f4` | 4 nodes at the backlog bound, all 14 faults | 70 to 166 | No wrong row. **Two [needless `PARTLY_APPLIED` errors](bugs/unused-column-stops-statement.md), and 6 gaps above their limits, of up to 25 s** |
 
 Two more runs at the backlog bound, at load averages of 146 to 258, also failed the gap limits and had no wrong row. The gap limits have not been checked on an idle machine.
+
+## With transactions, streams, large writes and link faults
+
+Four nodes on six CPUs, which the run saturated, on a machine with a load average of 105 to 150. **These runs cannot judge the gap limits.** All but the first had `--max-backlog-rows 30000`.
+
+| Product | Scenarios | Faults | Result |
+|---|---|---|---|
+| `ecbd2fa0` | The four new ones | `log-leader-slow-upload` | No wrong result. **Six gaps of 2.4 to 4.1 s without a fault, and one of 59 s between merges** |
+| `e79e12a5` | All | One of 21 | Abandoned without a check, because a killed node took 100 s to return |
+| `e79e12a5` | The four new ones and `statement-history` | The seven of links | No wrong result in 6,806 committed history writes, ten of them above 64 MiB. **One gap of 2.7 s in writes and queries, just after the start.** In the faults of nodes, at most 4.5 s for writes and 9.8 s for queries |

@@ -181,3 +181,17 @@ deadline, which can precede the client's timer. It is a violation only before th
 - The freezes after a start were first blamed on allocation stalls in a small heap. They remained with twice the heap.
 - A `DELETE` that matches no row was expected to leave no producer state, so that its delayed duplicate would delete a later
   insert. It did not, in 2,173 trials.
+
+## What 0.4.0 added
+
+The check knew nothing of the PostgreSQL protocol, ingest streams, writes above 64 MiB, slow links or one-way partitions.
+
+| Decision | Chosen | Rejected |
+|---|---|---|
+| The checker of the new writes | The existing search for a commit order. A transaction is one step of a register in two tables, and a stream's batches are steps in a fixed order | The separate checker of an earlier independent test: 400 more lines for the same properties |
+| The PostgreSQL client | psycopg, for a real driver's habits. A timer shuts its socket down, because it has no timeout | A client of our own |
+| A lost connection | Before `COMMIT` was sent, the transaction counts as aborted | Counting it as unknown would accept a commit at disconnect |
+| A stream's answers | Trusted to be complete only if all batches were sent, because pyarrow discards them after a failed write | |
+| Slow links | One `htb` class, which nftables selects | `netem`, which the test machine's kernel lacks, so **no fault adds only latency**. A proxy would have to carry all traffic |
+
+The rates and durations were chosen before the first run. [The runs](promise-check-runs.md#with-transactions-streams-large-writes-and-link-faults) have the results.
