@@ -152,7 +152,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [Endurance](endurance.md)
 - [What offloading buys](offloading.md)
 - [ClickHouse on the flash sale](clickhouse-ingest.md)
-- [Runs of the promise check before the last fixes of 0.3.0](promise-check-runs.md)
+- [Runs of the promise check](promise-check-runs.md)
 
 ## Designs that were replaced
 

@@ -1,4 +1,6 @@
-# Runs of the promise check before the last fixes of 0.3.0
+# Runs of the promise check
+
+## Before the last fixes of 0.3.0
 
 `python tools/promise-check/local_run.py DIRECTORY`, with all processes on one 32-core machine that other work loaded.
 
@@ -19,3 +21,6 @@ Four nodes on six CPUs, which the run saturated, on a machine with a load averag
 | `ecbd2fa0` | The four new ones | `log-leader-slow-upload` | No wrong result. **Six gaps of 2.4 to 4.1 s without a fault, and one of 59 s between merges** |
 | `e79e12a5` | All | One of 21 | Abandoned without a check, because a killed node took 100 s to return |
 | `e79e12a5` | The four new ones and `statement-history` | The seven of links | No wrong result in 6,806 committed history writes, ten of them above 64 MiB. **One gap of 2.7 s in writes and queries, just after the start.** In the faults of nodes, at most 4.5 s for writes and 9.8 s for queries |
+| `4118b476` | All but `many-producers`, `large-statements` and `large-repeats` | The 14 of processes, the last four without clients | No wrong result in 6,677 acknowledged load writes and 4,357 committed history writes, 12 of them above 64 MiB. **12 gaps above their limits, and 3 timeouts of `/health`.** After the total outage, writes paused for 142 s, queries for 121 s and merges for 234 s. Simulations also used those CPUs then, and the nodes' ports opened about 45 s after their start |
+
+Starvation is the suspected cause of every gap; it was not isolated.

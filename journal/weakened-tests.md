@@ -172,7 +172,7 @@ An independent model tester judged every changed test from its diff, and ran non
 
 The restorations of `LostCacheWriteTest` and `SimulatedNode` were reviewed later, and are as strict as they say.
 
-## From 75bb5450 to a413bab0
+## From 75bb5450 to 34e13038
 
 A model that made none of these changes judged every changed line of an existing test, checker or workload from its diff. Removed `@ExpectedFailure` marks, added cases and new signatures are not listed.
 
@@ -198,7 +198,7 @@ A model that made none of these changes judged every changed line of an existing
 | `CallMemoryTest` waits 2 s for the client's buffers, on the production listener; `QueryInFlightTest` stops all nodes at once; `TableMemoryTest` has five times the rows | As strict or stricter. The smaller overlays need more rows to reach the same limit |
 | e780e676 `SharePropertyTest`: the total may exceed the limit, and the bound, by 0.012% for each tenant beyond three; a takeover exceeds the limit by at least 1%; an idle tenant's write can be smaller | **Weaker, and not restored,** because it follows the product: that commit keeps the documented share beside twelve tenants instead of a reserve for 16 minimum shares. Takeovers of less than 1% above the limit are no longer tested. One assertion is stricter |
 | 7c429480 `ReplicaTest` waits for a restarted server; `WriteProgressTest` allows a feed 1 s instead of 2 s | As strict, and stricter |
-| `WriteLoops` also accepts a missing input of a job that it plays | More lenient: it does not check that the job was abandoned. `NO_PINNED_FILE_DELETED` does so for staged and live files |
+| `WriteLoops` also accepts a missing input of a job that it plays | More lenient: it does not check that the job was abandoned. The seeds check such deletions |
 | db5f1bee `WriteThrottleTest` and 03d35a74 `TenantChangesTest` deleted | Their code is deleted too |
 | `GroupQueryRunnerTest`, `QueryLifecycleTest` and `ScriptedCluster` since c9f7edbc | As strict: helpers, signatures, and parameters whose defaults keep the old behavior |
 | `RequestLedgerTest` and `BulkCommitTest` since c9f7edbc | The verdicts above hold. Each rewritten test still has its `@DetectsRemoval`, which shows that it forces its order |

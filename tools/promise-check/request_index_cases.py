@@ -33,6 +33,10 @@ def create_recorder(cluster: LocalCluster) -> Recorder:
     return Recorder({}, [f"127.0.0.1:{cluster.ports[cluster.nodes[0]]}"], token, cluster.directory / "record.jsonl")
 
 
+def list_keys(bucket: fs.FileSystem) -> list[str]:
+    return [file.path for file in bucket.get_file_info(fs.FileSelector("", recursive=True)) if file.is_file]
+
+
 def check_lost_runs(cluster: LocalCluster) -> None:
     """Without both copies of the index's runs, queries work, and a write that needs a run names it and stores nothing."""
     with cluster.run_processes(), ThreadPoolExecutor(32) as pool:
@@ -57,7 +61,7 @@ def check_lost_runs(cluster: LocalCluster) -> None:
         recorder.execute_statement("DELETE FROM orders WHERE id = 0")
         time.sleep(5)
         bucket = open_bucket(cluster.store_endpoints[0], "mergepool", cluster.secrets_file)
-        keys = [file.path for file in bucket.get_file_info(fs.FileSelector("", recursive=True)) if file.is_file]
+        keys = list_keys(bucket)
         # The last two are the checkpoint and its copy, which the leader writes after their runs.
         if not (run_keys := sorted(key for key in keys if "/index/" in key)[:-2]):
             raise RuntimeError(f"The index has no run among keys={keys}")
@@ -65,8 +69,8 @@ def check_lost_runs(cluster: LocalCluster) -> None:
             # pyarrow then fails to create a directory marker.
             with contextlib.suppress(OSError):
                 bucket.delete_file(key)
-            if bucket.get_file_info(key).is_file:
-                raise RuntimeError(f"{key=} was not deleted")
+        if remaining_keys := set(run_keys) & set(list_keys(bucket)):
+            raise RuntimeError(f"{remaining_keys=} were not deleted")
         erase_disks(cluster, cluster.nodes)
 
         row_count = PRODUCER_COUNT - 1
