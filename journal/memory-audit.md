@@ -44,7 +44,7 @@ One node with 3 GiB ran 16 unread queries at a time through the PostgreSQL port.
 | Values of 50 KB | 25, 52 | 24, 52 | 78, 93 | 78, 93 |
 | 512 shards | 58, 70 | | **36, 18** | |
 
-An ordered scan of many shards holds twice its reservation, about 2 KiB more for each shard, and that is open. Nothing else exceeds 1.25 times.
+An ordered scan of many shards held twice its reservation, about 2 KiB more for each shard, until it [reserved its cursors](bugs/ordered-scan-cursors-are-unreserved.md). Nothing else exceeds 1.25 times.
 So this does not explain the [exit of an earlier release](tenant-concurrency.md#open-an-exit-during-unread-queries-and-a-takeover), which had remote fragments and a takeover too.
 
 ## Costs

@@ -19,6 +19,8 @@ import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.ScanRequest;
 import io.mergepool.storage.cache.InMemoryFileCache;
+import io.mergepool.storage.scan.PageFilter;
+import io.mergepool.storage.scan.ScanContext;
 import io.mergepool.storage.scan.Scans;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
@@ -27,12 +29,15 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The memory that a table and its snapshots hold for extreme rows. */
@@ -286,5 +291,56 @@ class TableMemoryTest {
             assertThat(tracker.hasSnapshots()).isFalse();
             assertThat(memory.getReservedBytes(MemoryUse.SNAPSHOT)).isZero();
         }
+    }
+
+    private static long measureLiveHeapBytes() {
+        System.gc();
+        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, false", "500, false", "2000, false", "500, true"})
+    void reservesCursorsOfOrderedScan(int rowCount, boolean isMerged) {
+        TableSchema schema = createSchema(1);
+        List<ShardTable> tables = new ArrayList<>();
+        for (int shardIndex = 0; shardIndex < 512; shardIndex++) {
+            RowBatchBuilder builder = new RowBatchBuilder(schema.getColumnTypes());
+            for (long index = 0; index < rowCount; index++) {
+                builder.appendUpsert(512 * index + shardIndex, "");
+            }
+            RowBatch rows = builder.build();
+            ShardTable table = ShardTable.open(schema, List.of(), cache);
+            tables.add(table);
+            long firstSequence = 1 + (long) shardIndex * rowCount;
+            table.publish(table.prepare(rows), firstSequence);
+            if (isMerged) {
+                mergeRows(table, schema, rows, firstSequence);
+            }
+        }
+        List<ShardSnapshot> snapshots =
+                tables.stream().map(ShardTable::acquireSnapshot).toList();
+        ScanRequest request = ScanRequest.newBuilder()
+                .addAllColumnIndexes(List.of(0, 1))
+                .setIsOrdered(true)
+                .build();
+        AtomicLong reservedBytes = new AtomicLong();
+        Supplier<BatchIterator> startScan = () -> {
+            BatchIterator scan = Scans.scanInKeyOrder(
+                    snapshots, new ScanContext(request, PageFilter.NONE, null, false, reservedBytes::addAndGet));
+            assertThat(scan.readBatch()).isNotNull();
+            return scan;
+        };
+        // The first scan loads classes and the state that all scans share.
+        startScan.get().close();
+        reservedBytes.set(0);
+        long startBytes = measureLiveHeapBytes();
+
+        List<BatchIterator> scans = Stream.generate(startScan).limit(16).toList();
+
+        long heldBytes = measureLiveHeapBytes() - startBytes;
+        scans.forEach(BatchIterator::close);
+        snapshots.forEach(ShardSnapshot::close);
+        tables.forEach(ShardTable::close);
+        assertThat(heldBytes).isLessThan(reservedBytes.get() * 5 / 4);
     }
 }

@@ -17,6 +17,7 @@ import io.mergepool.storage.index.KeyIndexCursor;
 import io.mergepool.storage.memtable.ClusteredRows;
 import io.mergepool.storage.memtable.ClusteredRun;
 import io.mergepool.storage.memtable.MemoryChunk;
+import io.mergepool.storage.memtable.MemoryRun;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -39,6 +40,9 @@ final class OrderedResult extends ResultIterator {
 
     private static final int MAX_FIRST_WINDOW_ROW_COUNT = 64;
 
+    /** The objects and initial arrays of one cursor. About 700 bytes were measured in memory, and 1,200 in a file. */
+    private static final int CURSOR_OBJECT_BYTES = 1024;
+
     /** These scans mostly wait for the object store. */
     private static final ConcurrencyLimit UNCACHED_SCAN_LIMIT = new ConcurrencyLimit(4);
 
@@ -55,6 +59,7 @@ final class OrderedResult extends ResultIterator {
 
     private boolean isAdmitted;
     private CursorHeap<RowCursor> heap = new CursorHeap<>(List.of());
+    private long heapBytes;
 
     OrderedResult(List<ShardSnapshot> snapshots, ScanContext context, Runnable closeInputs) {
         super(context.request.getRowLimit(), closeInputs);
@@ -133,7 +138,7 @@ final class OrderedResult extends ResultIterator {
         batchFileRows.forEach(FileRows::startRead);
         batchFileRows.clear();
         // The reader may still hold the previous batch.
-        context.reservePageBytes(2 * sizeBytes);
+        context.reservePageBytes(2 * sizeBytes + heapBytes);
         return rows.getRowCount() == 0 && skippedCount == MAX_SKIPPED_WINDOW_COUNT
                 ? new RowBatchBuilder(columnTypes, 0).build()
                 : rows.buildBatch(columnIndexes.size());
@@ -206,8 +211,11 @@ final class OrderedResult extends ResultIterator {
         long rowCount = snapshots.stream()
                 .mapToLong(snapshot -> snapshot.fileSet.rowCount)
                 .sum();
+        long unsortedRowCount = 0;
         for (ShardSnapshot snapshot : snapshots) {
             cursors.add(new ChunkCursor(snapshot, bounds));
+            unsortedRowCount +=
+                    Math.max(0, snapshot.memoryRows.lastSequence + 1 - snapshot.memoryRows.unsortedSequence);
             snapshot.memoryRows.clusteredRuns.forEach(run -> cursors.add(new ClusteredCursor(snapshot, run, bounds)));
             for (SortedRun run : snapshot.fileSet.runs) {
                 List<BaseFile> files = run.findFiles(bounds);
@@ -217,6 +225,7 @@ final class OrderedResult extends ResultIterator {
                 }
             }
         }
+        heapBytes = (long) CURSOR_OBJECT_BYTES * cursors.size() + MemoryRun.BYTES_PER_ROW * unsortedRowCount;
         KeyIndexCursor.prefetchLowerBounds(firstFiles, bounds.start());
         return new CursorHeap<>(cursors);
     }
