@@ -23,7 +23,7 @@ always stay. It leaves the member list as a drained node does. Isolating it woul
 
 ## Limits
 
-A probe has at most 1 MiB. An owner that stores 1 MiB within 2 s, but no larger file, keeps its shards.
+A probe has at most 1 MiB. An owner that stores 1 MiB within 2 s, but no larger file, [keeps its shards](bugs/upload-probe-misses-large-files.md).
 
 The doubling bounds useless handovers, but does not prevent the first ones. On real processes whose links were all saturated, with writes 6 to 15 s old, a stream
 was handed over three times in 45 s.

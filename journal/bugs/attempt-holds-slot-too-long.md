@@ -23,5 +23,6 @@ A tenant's oldest running merge is exempt, which keeps the guarantee of progress
 **Cost:** An aborted merge repeats its work since the last stored checkpoint.
 
 **Remains:** A tenant with a single slot keeps it for a whole sort or upload. That delays others only when its share is below one slot.
+`AbortTest.assignsOnlySlotToWaitingTenant` is an expected failure.
 
 **Test:** `AbortTest`, `AttemptTest.reportsStoredCheckpointOfAbortedMergeWithoutFailure` and `ExecutorWorkerTest.abortsMergeAtEndOfDrainOrOnRequest`.

@@ -22,3 +22,9 @@ depend on the table's size, because each drop causes a rewrite of the files that
 **Fix:** A started merge [outlives a partition drop](../merges-across-drops.md), and its outputs get the drop's tombstone.
 
 **Test:** `RepeatedDropTest.installsMergeThatIsLongerThanDropInterval`, which was an expected failure, `installsLongMergeBesideBurstsOfDrops`, and `MergeAcrossDropTest`. Four rules have removals.
+
+## Slow preparations
+
+**Open.** Each drop restarts the preparation of an install, which downloads the outputs. One that takes longer than both the pause and the interval of the drops never ends.
+
+**Test:** `RepeatedDropTest.installsMergeWhosePreparationIsLongerThanDropInterval`, an expected failure. With a longer interval, `installsMergeWhosePreparationFitsBetweenDrops` passes.

@@ -9,5 +9,6 @@
 **Fix.** Owners' entries never wait for capacity, since [the bound on the leader's memory](../leader-memory.md). Tenants get equal bytes of a full log and of full fetch responses; see [the design](../leader-fairness.md).
 
 **Still open.** An entry waits for the rows that are already in slots. On 2 CPUs, one of four takeovers took 24 s; see [the runs](../leader-fairness.md#runs).
+`SlowUploadTest.takeoverDoesNotWaitForRowsOfOtherTenant` is an expected failure. The ordinary test `loadThatSlowsDownEveryLeaderCausesFewTakeovers` shows the handovers that such a load causes in vain.
 
 **Test.** `LeaderMemoryTest.ownerEntryDoesNotWaitBehindUnstoredRows`, and in `LeaderFairnessTest`, `smallRecordPassesOtherTenantsRecordsThatWaitForTheStore` and `fetchDeliversSmallSectionBeforeAllSectionsOfOtherTenant`.

@@ -13,6 +13,10 @@ refused. Every tenant has a minimum share. [The design](../backlog-shares.md) ha
 
 **Open.** With a working pool, two tenants sent ingests of 45,000 and 60,000 rows to three overloaded nodes with a bound of 60,000, and one node was killed. A third tenant's one-row writes were refused 19 times in 212 before the fix,
 and 2 to 7 times in about 300 after it. Some refusals came at a backlog of 9% of the limit, so reserved rows had filled it. The likely cause, not verified: a large write's first reservation counts beside the rows that the leader logged under the
-former room, until its second judgement. `DemandResponder` could release all such reservations before it judges any demand. No test shows this.
+former room, until its second judgement. `DemandResponder` could release all such reservations before it judges any demand. No test shows that cause.
+
+A second cause is simulated. A large ingest is logged under the room from before a takeover, and reaches the successor after the inherited backlog. The cap is computed
+when that backlog is loaded, and the limit is not exceeded then. The ingest's rows exceed it afterwards without lowering the cap, so a tenant above its minimum share is refused until a merge:
+briefly with a working pool, and for the whole of an outage. `BacklogIsolationTest.admitsQuietTenantAfterTakeoverDuringLargeIngest` is an expected failure.
 
 **Test.** `SharePropertyTest`. Each of its three properties fails without its part of the rule.

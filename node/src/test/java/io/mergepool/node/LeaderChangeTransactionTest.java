@@ -1,9 +1,11 @@
 package io.mergepool.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.mergepool.client.MergepoolClient;
+import io.mergepool.testsupport.ExpectedFailure;
 import io.mergepool.testsupport.SlowTest;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -94,5 +96,27 @@ final class LeaderChangeTransactionTest {
         assertConflict(overwritten);
         assertThat(client.queryRows("SELECT balance FROM accounts ORDER BY id"))
                 .containsExactly(List.of(11L), List.of(21L));
+    }
+
+    @Test
+    void crashKeepsTransactionWhoseResultNoFeedHasChanged() throws Exception {
+        Connection summary = beginTransaction("INSERT INTO totals SELECT 1, max(balance) FROM accounts");
+        client.execute("INSERT INTO accounts VALUES (3, 5)");
+
+        leader.close();
+
+        summary.commit();
+        assertThat(client.queryRows("SELECT total FROM totals")).containsExactly(List.of(20L));
+    }
+
+    @Test
+    @ExpectedFailure("Without the earlier term's accesses, a feed's row cannot be distinguished from a statement's")
+    void crashKeepsTransactionWhoseResultOnlyFeedHasChanged() throws Exception {
+        Connection summary = beginTransaction("INSERT INTO totals SELECT 1, sum(balance) FROM accounts");
+        client.execute("INSERT INTO accounts VALUES (3, 5)");
+
+        leader.close();
+
+        assertThatCode(summary::commit).doesNotThrowAnyException();
     }
 }

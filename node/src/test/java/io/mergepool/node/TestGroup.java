@@ -70,6 +70,9 @@ final class TestGroup implements AutoCloseable {
 
     Supplier<MemoryManager> memoryFactory = MemoryManager::createUnlimited;
 
+    /** Applies to the nodes that start later. */
+    List<String> schedulerAddresses = List.of();
+
     final Secrets secrets;
     private final List<AutoCloseable> resources = new ArrayList<>();
     private final Map<StorageNode, ProcessCache> cachesByNode = new ConcurrentHashMap<>();
@@ -149,7 +152,7 @@ final class TestGroup implements AutoCloseable {
                 TlsSettings.DISABLED,
                 secrets,
                 StoreLocation.getDefaultInstance(),
-                List.of(),
+                schedulerAddresses,
                 new BacklogBound(maxBacklogRowCount, 1 << 28, 10_000),
                 Duration.ofHours(1),
                 walPutsPerSecond,

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.scheduler.SchedulerFixture.FakeExecutor;
 import io.mergepool.scheduler.SchedulerFixture.FakeNode;
+import io.mergepool.testsupport.ExpectedFailure;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -30,5 +32,26 @@ class AbortTest {
         fixture.advanceSeconds(60);
         assertThat(executor.abortCount).isEqualTo(expectedSlotCount);
         assertThat(executor.assignments).containsKey(1L);
+    }
+
+    @Test
+    @ExpectedFailure("A tenant's oldest merge is never aborted, even if it holds the only slot")
+    void assignsOnlySlotToWaitingTenant() {
+        FakeExecutor executor = fixture.new FakeExecutor("executor", 1);
+        executor.ignoresPreemption = true;
+        fixture.advanceSeconds(20);
+        node.submitJobs("slow", 1);
+        fixture.advanceSeconds(5);
+
+        node.submitJobs("other", 1);
+
+        int heldSeconds = 0;
+        for (int second = 0; second < 120; second++) {
+            fixture.advanceSeconds(1);
+            heldSeconds += fixture.getTenant("other").getHeldSlotCount() > 0 ? 1 : 0;
+        }
+        assertThat(heldSeconds)
+                .as("seconds in which the waiting tenant held the slot")
+                .isPositive();
     }
 }

@@ -2,6 +2,7 @@ package io.mergepool.simulation;
 
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.common.ErrorCode;
@@ -14,8 +15,11 @@ import io.mergepool.protocol.JobStatus;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.shard.write.TakeoverReserve;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -219,5 +223,40 @@ class BacklogIsolationTest {
 
         script.restartOwner();
         assertThat(script.queryRows()).isEqualTo(script.expectedRows);
+    }
+
+    private static CompletableFuture<?> commitRows(ScriptedCluster script, ShardId shard, int rowCount) {
+        RowBatch rows = script.createUpserts(1, LongStream.range(0, rowCount).toArray());
+        return script.owner.writer.commitRows(Map.of(shard, BatchCodec.encode(rows)), null);
+    }
+
+    /** A node with an admission limit of 3,000 rows inherits 2,250 of one tenant while a second tenant sends it as many. */
+    @Test
+    @ExpectedFailure(
+            "Rows that were logged under the room before a takeover, and arrive after it, do not lower the cap")
+    void admitsQuietTenantAfterTakeoverDuringLargeIngest() {
+        ScriptedCluster script = new ScriptedCluster(new BacklogBound(6000, 1L << 30, 10_000));
+        Simulator simulator = script.simulator;
+        SimulatedNode successor = script.startNode("second");
+        successor.host.setTakeoverReserve(TakeoverReserve.HALF);
+        ShardId quietShard = ShardId.newBuilder().setTableId(3).build();
+        script.createShard(OTHER_SHARD, "busy");
+        script.createShard(quietShard, "quiet");
+        for (ShardId shard : List.of(OTHER_SHARD, quietShard)) {
+            simulator.waitForResult(script.owner.host.releaseShard(shard));
+            simulator.waitForResult(successor.acquireShard(shard));
+        }
+        simulator.waitForResult(commitRows(script, quietShard, 10));
+        simulator.waitForResult(commitRows(script, SHARD, 2250));
+        simulator.waitForResult(script.owner.host.releaseShard(SHARD));
+        simulator.advanceTime(Duration.ofSeconds(1));
+
+        CompletableFuture<?> takeover = successor.acquireShard(SHARD);
+        simulator.waitForResult(commitRows(script, OTHER_SHARD, 2250));
+        simulator.waitForResult(takeover);
+        simulator.advanceTime(Duration.ofSeconds(10));
+
+        assertThatCode(() -> simulator.waitForResult(commitRows(script, quietShard, 1)))
+                .doesNotThrowAnyException();
     }
 }

@@ -1,5 +1,6 @@
 package io.mergepool.simulation;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +14,7 @@ import io.mergepool.protocol.ShardId;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
 import io.mergepool.testsupport.DetectsRemoval;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -207,5 +209,36 @@ class RepeatedDropTest {
         int earlierDropCount = dropCount;
         simulator.advanceTime(Duration.ofSeconds(1));
         assertThat(dropCount).isGreaterThan(earlierDropCount);
+    }
+
+    /** Delays only the preparation of an install, as a slow download of its outputs does. Flushes stay fast. */
+    private void delayPreparations(Duration delay) {
+        script.owner.backgroundDelay = () -> StackWalker.getInstance()
+                        .walk(frames ->
+                                frames.anyMatch(frame -> frame.getMethodName().equals("prepareOutputs")))
+                ? delay
+                : Duration.ZERO;
+    }
+
+    private boolean tryInstallBesideDrops(Duration preparationTime, Duration dropInterval) {
+        ScriptedCluster.Attempt attempt = script.beginDeltaMerge().uploadOutputs();
+        delayPreparations(preparationTime);
+        checkState(attempt.reportResult().getIsAccepted(), "The owner has rejected the result");
+        repeatDrops(dropInterval);
+        return simulator.runUntil(() -> script.getManifest().getLastRunId() > 0, Duration.ofMinutes(5));
+    }
+
+    @Test
+    void installsMergeWhosePreparationFitsBetweenDrops() {
+        assertThat(tryInstallBesideDrops(Duration.ofSeconds(15), Duration.ofSeconds(20)))
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedFailure("Each partition drop restarts the preparation of an install")
+    void installsMergeWhosePreparationIsLongerThanDropInterval() {
+        assertThat(tryInstallBesideDrops(Duration.ofSeconds(15), Duration.ofSeconds(10)))
+                .as("whether the merge is installed")
+                .isTrue();
     }
 }

@@ -1,20 +1,26 @@
 package io.mergepool.simulation;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
+import io.mergepool.format.batch.RowBatchBuilder;
+import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StreamRecord;
 import io.mergepool.shard.BucketLayout;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
 import io.mergepool.store.StoredMessages;
 import io.mergepool.testsupport.DetectsRemoval;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,6 +34,7 @@ class SlowUploadTest {
     private static final String RECORD_KEY = BucketLayout.getStreamPrefix(SimulatedCluster.GROUP_NAME, 0) + "leader";
     private static final List<String> NODE_NAMES = List.of("first", "second", "third");
     private static final int MAX_FAST_BYTES = 1000;
+    private static final int MAX_PROBE_BYTES = 1 << 20;
     private static final Duration STALL_DURATION = Duration.ofMinutes(10);
     private static final Duration MAX_GAP = Duration.ofSeconds(8);
 
@@ -217,5 +224,62 @@ class SlowUploadTest {
 
         delayUploads("first", Duration.ZERO);
         script.waitUntil(() -> !first.getStatus().getHasSlowUploads());
+    }
+
+    @Test
+    @ExpectedFailure("Slots commit in order, so the entries of a takeover wait for the rows in earlier slots")
+    void takeoverDoesNotWaitForRowsOfOtherTenant() {
+        ShardId quietShard = ShardId.newBuilder().setTableId(2).build();
+        script.createShard(quietShard, "quiet");
+        simulator.waitForResult(first.host.releaseShard(quietShard));
+        // No peer is faster, so the leader keeps its stream.
+        NODE_NAMES.forEach(name -> delayUploads(name, Duration.ofSeconds(20)));
+        CompletableFuture<?> write = commitLargeBatch();
+        simulator.advanceTime(Duration.ofMillis(500));
+
+        simulator.waitForResult(third.acquireShard(quietShard));
+
+        assertThat(write)
+                .as("the other tenant's write at the end of the takeover")
+                .isNotDone();
+    }
+
+    /** Returns when the rows are logged. Their delta file exceeds {@link #MAX_PROBE_BYTES}. */
+    private void commitRowsLargerThanProbe() {
+        byte[] nameBytes = new byte[2 * MAX_PROBE_BYTES];
+        new SplittableRandom(1).nextBytes(nameBytes);
+        RowBatchBuilder rows = new RowBatchBuilder(script.cluster.table.schema().getColumnTypes());
+        rows.appendUpsert(0L, 1L, Base64.getEncoder().encodeToString(nameBytes), 1L, 0L);
+        simulator.waitForResult(script.commitRows(rows.build()));
+    }
+
+    @Test
+    @ExpectedFailure("A probe has at most 1 MiB, so it misses a stall of only larger uploads")
+    void ownerReportsStallOfUploadsLargerThanProbe() {
+        commitRowsLargerThanProbe();
+        bucket.setUploadDelay("first", MAX_PROBE_BYTES, STALL_DURATION);
+
+        simulator.runUntil(() -> first.getStatus().getHasSlowUploads(), Duration.ofMinutes(2));
+
+        checkState(script.getManifest().getFlushedSequence() == 0, "The flush has not stalled");
+        assertThat(first.getStatus().getHasSlowUploads()).as("has_slow_uploads").isTrue();
+    }
+
+    @Test
+    @ExpectedFailure("Three timely probes of 1 MiB end the report, although larger uploads still stall")
+    void ownerReportsSlowUploadsWhileOnlyProbesAreTimely() {
+        commitRowsLargerThanProbe();
+        delayUploads("first", Duration.ofSeconds(20));
+        bucket.setFaultScript(
+                request -> request.processName().equals("first") && request.newObjectBytes() > MAX_PROBE_BYTES
+                        ? Fault.HOLD
+                        : Fault.NONE);
+        script.waitUntil(() -> first.getStatus().getHasSlowUploads());
+        delayUploads("first", Duration.ZERO);
+
+        simulator.runUntil(() -> !first.getStatus().getHasSlowUploads(), Duration.ofMinutes(2));
+
+        checkState(script.getManifest().getFlushedSequence() == 0, "The flush has not stalled");
+        assertThat(first.getStatus().getHasSlowUploads()).as("has_slow_uploads").isTrue();
     }
 }

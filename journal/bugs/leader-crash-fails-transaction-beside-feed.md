@@ -1,0 +1,11 @@
+# A crash of the log's leader fails a transaction whose result a feed has changed
+
+**Found by:** the authors, as a limit of [the access history](../access-history.md). It has no reproduction case.
+
+**How it shows:** A transaction runs `INSERT ... SELECT sum(...)`, a feed adds a row to the source, and the leader is killed. `COMMIT` gets 40001, although a feed's rows are no conflict.
+
+**Cause:** The statement returns another row when it is evaluated again. The leader must then confirm that no other statement has caused the difference, and a killed leader leaves no history.
+
+**Open.** A repeat of the transaction succeeds.
+
+**Test:** `LeaderChangeTransactionTest.crashKeepsTransactionWhoseResultOnlyFeedHasChanged`, an expected failure. If the feed leaves the result unchanged, `crashKeepsTransactionWhoseResultNoFeedHasChanged` passes.
