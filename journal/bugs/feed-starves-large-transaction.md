@@ -11,3 +11,4 @@
 **Cost.** A transaction keeps its statements and 16 bytes for each row that they read, up to an eighth of its memory limit. Beyond that, such a conflict still gives 40001.
 
 **Test.** `TransactionConflictTest` and `WriteProgressTest.bulkTransactionCommitsBesideFeed`.
+`TransactionMemoryLimitTest.commitsStatementsBeyondEighthOfMemoryLimit` is an expected failure.

@@ -73,6 +73,8 @@ final class TestGroup implements AutoCloseable {
     /** Applies to the nodes that start later. */
     List<String> schedulerAddresses = List.of();
 
+    SqlLimits sqlLimits = SqlLimits.createDefault();
+
     final Secrets secrets;
     private final List<AutoCloseable> resources = new ArrayList<>();
     private final Map<StorageNode, ProcessCache> cachesByNode = new ConcurrentHashMap<>();
@@ -156,7 +158,7 @@ final class TestGroup implements AutoCloseable {
                 new BacklogBound(maxBacklogRowCount, 1 << 28, 10_000),
                 Duration.ofHours(1),
                 walPutsPerSecond,
-                SqlLimits.createDefault(),
+                sqlLimits,
                 Optional.of(0));
         StorageNode node = new StorageNode(
                 settings,

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.simulation.WriteLoops.Kind;
 import io.mergepool.testsupport.DetectsRemoval;
+import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -59,5 +61,24 @@ class WriteProgressTest {
     @DetectsRemoval(SafetyRule.ONLY_COMMON_KEY_ENDS_TRANSACTION)
     void bulkTransactionCommitsBesideFeed() {
         bothKindsMakeProgress(Kind.FEED, Kind.BULK_TRANSACTION, Duration.ZERO);
+    }
+
+    private static void awaitBulkStatementsBesidePointStatements(Duration poolDelay) {
+        WriteLoops loops = new WriteLoops(poolDelay);
+        loops.startLoop(Kind.POINT_STATEMENT, /* abandonsAttempts= */ false);
+        loops.startLoop(Kind.BULK_STATEMENT, /* abandonsAttempts= */ false);
+
+        loops.awaitProgress();
+    }
+
+    @Test
+    void bulkStatementCommitsIfPoolDelayIsBelowOneMinute() {
+        awaitBulkStatementsBesidePointStatements(Duration.ofSeconds(50));
+    }
+
+    @Test
+    @ExpectedFailure("A priority outlasts a wait for the pool by at most a minute")
+    void bulkStatementCommitsIfPoolDelayExceedsOneMinute() {
+        awaitBulkStatementsBesidePointStatements(Duration.ofSeconds(65));
     }
 }
