@@ -196,7 +196,7 @@ A model that made none of these changes judged every changed line of an existing
 | `SlotAssemblyTest` keeps recording requests after a release | As strict |
 | 97f1e808 `StatementClient` accepts late results, runs two attempts at most and cancels the rest | **Weaker** for the existing seeds, whose `PROGRESS` check it spared the trigger of an open bug. **Restored** for them. The new negative seeds keep it, and so do not show what abandoned attempts cost bulk commits: 85 of 1,500 had failed with them |
 | `CallMemoryTest` waits 2 s for the client's buffers, on the production listener; `QueryInFlightTest` stops all nodes at once; `TableMemoryTest` has five times the rows | As strict or stricter. The smaller overlays need more rows to reach the same limit |
-| e780e676 `SharePropertyTest`: the total may exceed the limit, and the bound, by 0.012% for each tenant beyond three; a takeover exceeds the limit by at least 1%; an idle tenant's write can be smaller | **Weaker, and not restored,** because it follows the product: that commit keeps the documented share beside twelve tenants instead of a reserve for 16 minimum shares. Takeovers of less than 1% above the limit are no longer tested. One assertion is stricter |
+| e780e676 `SharePropertyTest`: the total may exceed the limit, and the bound, by 0.012% for each tenant beyond three; a takeover exceeds the limit by at least 1%; an idle tenant's write can be smaller | **Weaker, and restored** by reverting that commit |
 | 7c429480 `ReplicaTest` waits for a restarted server; `WriteProgressTest` allows a feed 1 s instead of 2 s | As strict, and stricter |
 | `WriteLoops` also accepts a missing input of a job that it plays | More lenient: it does not check that the job was abandoned. The seeds check such deletions |
 | db5f1bee `WriteThrottleTest` and 03d35a74 `TenantChangesTest` deleted | Their code is deleted too |

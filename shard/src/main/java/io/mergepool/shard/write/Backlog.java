@@ -93,7 +93,7 @@ public final class Backlog {
         this.baseLimit = this.bound;
         this.admissionLimit = new ShareLimit(
                 List.of(Unit.values()), this.bound, (long) (MIN_METADATA_SHARE_FRACTION * maxMetadataBytes));
-        this.boundLimit = new ShareLimit(BacklogSize.WRITTEN_UNITS, this.bound, 0);
+        this.boundLimit = ShareLimit.createForBound(this.bound);
     }
 
     /** The limits of files and their metadata are those of {@link TakeoverReserve#HALF} with any reserve. */

@@ -20,11 +20,12 @@ public final class ShareLimit {
 
     private static final double MIN_SHARE_FRACTION = 1.0 / 8192;
 
-    /** Less than what a further tenant leaves beside twelve full ones. More than two minimum shares may exceed the limit. */
-    private static final double MIN_SHARE_RESERVE_FRACTION = 1.0 / 4096;
+    /** Less than what two tenants leave one after the other, or twelve together. */
+    private static final double MIN_SHARE_RESERVE_FRACTION = 1.0 / 512;
 
     private final List<Unit> units;
     private final long minMetadataBytes;
+    private final boolean isBound;
     private final Map<TenantUsage, BacklogSize> sizesByTenant = new HashMap<>();
     private BacklogSize limit = BacklogSize.ZERO;
 
@@ -42,6 +43,16 @@ public final class ShareLimit {
 
     /** @param minMetadataBytes the minimum share of file metadata, which no merge frees */
     ShareLimit(List<Unit> units, BacklogSize limit, long minMetadataBytes) {
+        this(units, limit, minMetadataBytes, false);
+    }
+
+    /** Returns the limit that not even minimum shares exceed. */
+    static ShareLimit createForBound(BacklogSize bound) {
+        return new ShareLimit(BacklogSize.WRITTEN_UNITS, bound, 0, true);
+    }
+
+    private ShareLimit(List<Unit> units, BacklogSize limit, long minMetadataBytes, boolean isBound) {
+        this.isBound = isBound;
         this.units = units;
         this.minMetadataBytes = minMetadataBytes;
         setLimit(limit);
@@ -128,7 +139,8 @@ public final class ShareLimit {
                 computeHeadroom(amount, (double) limit.getAmount(unit) - getUsedAmount(unit)),
                 computeAvailableAmount(unit));
         double minShare = unit == Unit.METADATA ? minMetadataBytes : MIN_SHARE_FRACTION * limit.getAmount(unit);
-        return Math.max(headroom, minShare - amount);
+        double minHeadroom = isBound ? Math.min(minShare - amount, (double) limit.getAmount(unit) - getUsedAmount(unit)) : minShare - amount;
+        return Math.max(headroom, minHeadroom);
     }
 
     /** Returns the part of {@link #getUsedAmount} that is not of {@code tenant}. */
@@ -152,8 +164,8 @@ public final class ShareLimit {
     /** Writes within the shares never lower the cap, so they cannot make room for each other. */
     private long computeCap(Unit unit) {
         long currentCap = cap.getAmount(unit);
-        double maxWrittenAmount = limit.getAmount(unit) * (1 + MIN_SHARE_FRACTION * sizesByTenant.size());
-        boolean isExceeded = hasOversizedWrite || (hasInheritedBacklog && total.getAmount(unit) > maxWrittenAmount);
+        boolean isExceeded =
+                hasOversizedWrite || (hasInheritedBacklog && total.getAmount(unit) > limit.getAmount(unit));
         if (isExceeded && unit != Unit.METADATA) {
             return computeLargestShare(unit);
         }

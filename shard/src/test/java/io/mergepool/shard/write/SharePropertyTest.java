@@ -107,14 +107,8 @@ class SharePropertyTest {
             addRows(idleShard, -rowCount);
         }
 
-        /** One tenant fills the limit, and the next two find their minimum shares in it. Those of further ones may exceed it. */
         void assertTotalIsAtMost(long expectedRowCount) {
-            long minShareCount = shards.stream()
-                    .filter(shard -> shard.getTenant().getSize().rowCount() > 0)
-                    .count();
-            assertThat(totalRowCount)
-                    .as("seed=%d", seed)
-                    .isLessThanOrEqualTo(expectedRowCount + Math.max(0, minShareCount - 3) * expectedRowCount / 8192);
+            assertThat(totalRowCount).as("seed=%d", seed).isLessThanOrEqualTo(expectedRowCount);
         }
     }
 
@@ -131,12 +125,23 @@ class SharePropertyTest {
                 node.assertIdleTenantWrites(40);
                 ShardUsage shard = node.selectShard();
                 long freeRowCount = node.exposureLimit - node.totalRowCount - 1;
-                if (freeRowCount > node.limit / 4000
+                if (freeRowCount > node.limit / 500
                         && shard.getTenant().getSize().rowCount() < 16 * freeRowCount) {
                     assertThat(node.tryWrite(shard, 1)).as("seed=%d", seed).isTrue();
                 }
             }
         }
+    }
+
+    @Test
+    void keepsMinimumSharesOfManyTenantsWithinBound() {
+        Node node = new Node(0);
+
+        for (int index = 0; index < 100; index++) {
+            node.fillShare(node.backlog.addShard(createShardId(0), node.backlog.getTenant("late" + index)));
+        }
+
+        assertThat(node.totalRowCount).isEqualTo(BOUND);
     }
 
     @Test
@@ -149,10 +154,9 @@ class SharePropertyTest {
             node.shards.forEach(node::fillShare);
             long inheritedRowCount =
                     node.random.nextLong(BOUND / 2, BOUND * 9 / 10) - node.totalRowCount + node.limit / 10;
-            node.inheritRows(Math.max(inheritedRowCount, node.limit * 101 / 100 - node.totalRowCount));
+            node.inheritRows(Math.max(inheritedRowCount, node.limit + 1 - node.totalRowCount));
 
-            // Writes alone may have filled the limit of the idle shard's successor.
-            node.assertIdleTenantWrites(node.exposureLimit == node.limit ? node.limit / 500 : 40);
+            node.assertIdleTenantWrites(node.exposureLimit / 500);
             for (int stepIndex = 0; stepIndex < STEP_COUNT; stepIndex++) {
                 node.runRandomStep();
                 node.assertTotalIsAtMost(BOUND);
