@@ -43,8 +43,8 @@ The leader often cannot compare a transaction's keys: it has over 524,288 rows o
 | Send the hashes of only the rows that depend on reads | Fails for a large `DELETE`, and beside a fast feed |
 | **Evaluate the statements again, and compare what they read** | Chosen. A transaction cannot read its own rows, so its statements are independent. It then uses the policy of a statement, tombstone holds included |
 
-Equal results alone were too strict: a feed that added rows to the deleted day still refused every attempt. A result may now gain rows, or differ in
-another table, if the leader confirms that no statement has conflicted since the first read.
+A feed that adds rows to the deleted day therefore refuses every attempt. ac3e4872 let a result gain rows, or differ in another table, if the leader confirmed that no statement had conflicted
+since the first read. That [lost a feed's writes](bugs/revalidated-transaction-overwrites-feed.md), and was reverted.
 
 ## What failed
 
@@ -72,11 +72,11 @@ Real processes, on three CPUs of a busy machine:
 | An `UPDATE` of 300,000 rows beside two loaders | Failed after 91 s and 74 conflicts | 3.9, 5.1 and 20.5 s, the last beside other tests; one conflict each |
 | An ingest beside one `UPDATE` a second, on a busy pool | Failed after 101 s and 7 conflicts | 16.6, 16.7, 16.3, 16.8, 16.7 s. In one further run, beside other tests, the other tenant's queries timed out before the ingest began |
 
-In one run each, that transaction also committed at its first attempt beside a feed of its own day, point updates, two loaders, and deletes of another day. A point update then waited for up to 3.1 s.
+In one run each, with ac3e4872, that transaction also committed at its first attempt beside a feed of its own day, point updates, two loaders, and deletes of another day. A point update then waited for up to 3.1 s.
 
 ## Limits
 
-- A transaction whose statements and row hashes exceed an eighth of its memory limit fails at any conflict that the leader cannot rule out.
+- A transaction whose statements exceed an eighth of its memory limit fails at any conflict that the leader cannot rule out. So does one whose results a feed has changed, even by new keys.
 - Without key hashes, a write of one of its keys that changes nothing that its statements read is no conflict. It counts as written before the transaction.
 - A large statement still starves beside small ones if the pool makes it wait over a minute each time.
 - A new leader has an empty queue.

@@ -8,7 +8,7 @@
 
 **Fix.** A transaction fails at once only for a common key. Otherwise its node evaluates its statements again, with priority, and commits the same rows if no row that they read has changed. See [the design](../write-queue.md#transactions).
 
-**Cost.** A transaction keeps its statements and 16 bytes for each row that they read, up to an eighth of its memory limit. Beyond that, such a conflict still gives 40001.
+**Cost.** A transaction keeps its statements, up to an eighth of its memory limit. Beyond that, such a conflict still gives 40001. So does a feed that adds rows to what a statement has read.
 
 **Test.** `TransactionConflictTest` and `WriteProgressTest.bulkTransactionCommitsBesideFeed`.
 `TransactionMemoryLimitTest.commitsStatementsBeyondEighthOfMemoryLimit` is an expected failure.

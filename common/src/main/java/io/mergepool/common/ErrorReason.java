@@ -15,7 +15,7 @@ public enum ErrorReason {
     NOT_NULL_VIOLATION,
     /** The leader has refused a statement's record because of a change since its snapshot. Evaluate the statement again. */
     CONFLICT,
-    /** The leader has refused a transaction's record, because of a common key or another conflict that no later snapshot removes. */
+    /** The leader has refused a transaction's record, because a write since its snapshot has one of its keys. */
     KEY_CONFLICT,
     /** An owner is still preparing the commit record of a bulk commit, or has room for it only after merges. Send it again. */
     BULK_COMMIT_NOT_READY,

@@ -57,14 +57,12 @@ final class ChangeEvaluator {
         return evaluatePlan(plan, new SourceSnapshots());
     }
 
-    /** Like {@link #evaluatePlan(StatementPlan.RowChanges, RowDigest)}, but discards the changes. */
+    /** Returns the {@link RowDigest} of an evaluation of {@code plan}, and discards its changes. */
     static long digestPlan(
-            Session session,
-            RunningStatement statement,
-            ReadTracker reads,
-            StatementPlan.RowChanges plan,
-            RowDigest rowDigest) {
-        return new ChangeEvaluator(session, statement, reads, (_, _) -> {}).evaluatePlan(plan, rowDigest);
+            Session session, RunningStatement statement, ReadTracker reads, StatementPlan.RowChanges plan) {
+        RowDigest rowDigest = new RowDigest();
+        var _ = new ChangeEvaluator(session, statement, reads, (_, _) -> {}).evaluatePlan(plan, rowDigest);
+        return rowDigest.getHash();
     }
 
     /** Adds the rows of {@code plan} to the change set, and returns their number. Throws a CONFLICT if it loses its snapshot. */

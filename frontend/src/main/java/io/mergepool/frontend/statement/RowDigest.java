@@ -5,17 +5,10 @@ import io.mergepool.format.key.Keys;
 import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
-import java.util.function.Consumer;
 
 /** Hashes rows, whatever their batches and dictionaries. Results are comparable only within one process. */
 final class RowDigest {
-    private final Consumer<long[]> rowHashConsumer;
     private long hash;
-
-    /** @param rowHashConsumer receives the hash of each row, in an array for each batch */
-    RowDigest(Consumer<long[]> rowHashConsumer) {
-        this.rowHashConsumer = rowHashConsumer;
-    }
 
     /** @param isOrdered whether the result depends on the order of the rows */
     void addRows(RowBatch rows, boolean isOrdered) {
@@ -31,7 +24,6 @@ final class RowDigest {
         for (long rowHash : rowHashes) {
             hash = (isOrdered ? Keys.computeHash(hash) : hash) + Keys.computeHash(rowHash);
         }
-        rowHashConsumer.accept(rowHashes);
     }
 
     private static long hashValue(ColumnVector column, int rowIndex) {

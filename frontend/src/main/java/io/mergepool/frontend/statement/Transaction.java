@@ -104,17 +104,16 @@ public final class Transaction implements AutoCloseable {
         try (RunningStatement statement = session.queries().registerStatement(session.caller(), sql)) {
             Stopwatch stopwatch = Stopwatch.createStarted();
             ReadTracker reads = new ReadTracker(List.of());
-            TransactionReads.Evaluation evaluation = getChanges().reads.startEvaluation(source);
+            RowDigest digest = new RowDigest();
             long rowCount = statement.runChange(() -> {
                 statement.startEvaluation();
-                return new ChangeEvaluator(session, statement, reads, getChanges())
-                        .evaluatePlan(plan, evaluation.digest);
+                return new ChangeEvaluator(session, statement, reads, getChanges()).evaluatePlan(plan, digest);
             });
             if (plan instanceof StatementPlan.Insert insert && insert.isPositional()) {
                 positionalTableIds.add(plan.table().tableId());
             }
             if (reads.hasReads()) {
-                getChanges().reads.addStatement(evaluation, plan.table(), reads, stopwatch.elapsed());
+                getChanges().reads.addStatement(source, reads, digest.getHash(), stopwatch.elapsed());
             } else if (rowCount == 0) {
                 catalog.confirmPlan();
             }

@@ -11,8 +11,6 @@ import io.mergepool.query.TableDefinition;
 import io.mergepool.sql.plan.StatementPlan;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -26,9 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the changes of a transaction have read. If the leader cannot rule out a conflict, the statements are evaluated again at a later
- * position. Where their queries return the same rows, the transaction's changes are also those of that position. Rows that a
- * feed has added to a result, or changed in another table than the statement's, count as written after the transaction. The leader must
- * then confirm that no statement has caused the difference. For one thread.
+ * position. Where their queries return the same rows, the transaction's changes are also those of that position. For one thread.
  */
 final class TransactionReads {
     /** One statement, with its parameters and its current time. */
@@ -42,69 +38,12 @@ final class TransactionReads {
 
     record Savepoint(long position, int readCount, int evaluationCount, long readBytes, long statementBytes) {}
 
-    /** The first evaluation of one statement. */
-    final class Evaluation {
-        final RowDigest digest = new RowDigest(this::addRowHashes);
-
-        private final RepeatableStatement statement;
-        private final long startBytes = statementMemory.getUsedBytes();
-        /** Null if they exceed the memory. */
-        private @Nullable List<long[]> rowHashes = new ArrayList<>(1);
-
-        private boolean readsOwnTable;
-
-        private Evaluation(RepeatableStatement statement) {
-            this.statement = statement;
-        }
-
-        private void addRowHashes(long[] hashes) {
-            // The comparison needs a sorted copy.
-            if (rowHashes != null && tryReserveBytes(ARRAY_OBJECT_BYTES + 2L * Long.BYTES * hashes.length)) {
-                rowHashes.add(hashes);
-            } else {
-                discardRowHashes();
-            }
-        }
-
-        private void discardRowHashes() {
-            rowHashes = null;
-            statementMemory.setBytes(startBytes);
-        }
-
-        private Comparison repeatStatement(Session session, RunningStatement commit, ReadTracker reads) {
-            long[] expectedHashes = rowHashes == null
-                    ? new long[0]
-                    : rowHashes.stream().flatMapToLong(Arrays::stream).toArray();
-            Arrays.sort(expectedHashes);
-            BitSet foundIndexes = new BitSet();
-            RowDigest repeated = new RowDigest(hashes -> Arrays.stream(hashes)
-                    .mapToInt(hash -> Arrays.binarySearch(expectedHashes, hash))
-                    .filter(index -> index >= 0)
-                    .forEach(foundIndexes::set));
-            var _ = statement
-                    .planner()
-                    .runPlan(session, plan -> ChangeEvaluator.digestPlan(session, commit, reads, plan, repeated));
-            if (repeated.getHash() == digest.getHash()) {
-                return Comparison.EQUAL;
-            }
-            boolean hasAllRows = rowHashes != null
-                    && Arrays.stream(expectedHashes)
-                            .allMatch(hash -> foundIndexes.get(Arrays.binarySearch(expectedHashes, hash)));
-            return hasAllRows || !readsOwnTable ? Comparison.EXPLAINED_BY_FEED : Comparison.CHANGED;
-        }
-    }
-
-    private enum Comparison {
-        EQUAL,
-        EXPLAINED_BY_FEED,
-        CHANGED
-    }
+    private record Evaluation(Planner planner, long rowHash) {}
 
     private static final long READ_OBJECT_BYTES = 256;
     private static final long PARAMETER_OBJECT_BYTES = 96;
-    private static final long ARRAY_OBJECT_BYTES = 32;
 
-    /** The statements and their row hashes take at most the transaction's memory limit divided by this. Beyond it, conflicts are final. */
+    /** The statements take at most the transaction's memory limit divided by this. Beyond it, every conflict is final. */
     private static final int STATEMENT_MEMORY_DIVISOR = 8;
 
     private final MemoryReservation readMemory;
@@ -121,7 +60,7 @@ final class TransactionReads {
     }
 
     static long estimateStatementBytes(String sql, @Nullable Object[] parameters) {
-        long sizeBytes = 2 * READ_OBJECT_BYTES + (long) Character.BYTES * sql.length();
+        long sizeBytes = READ_OBJECT_BYTES + (long) Character.BYTES * sql.length();
         for (Object parameter : parameters) {
             sizeBytes += PARAMETER_OBJECT_BYTES
                     + switch (parameter) {
@@ -133,33 +72,21 @@ final class TransactionReads {
         return sizeBytes;
     }
 
-    /** If the statement fails, its row hashes stay reserved until the rollback. */
-    Evaluation startEvaluation(RepeatableStatement statement) {
-        return new Evaluation(statement);
-    }
-
-    private boolean tryReserveBytes(long sizeBytes) {
-        return statementMemory.getUsedBytes() + sizeBytes <= statementMemory.getLimitBytes() / STATEMENT_MEMORY_DIVISOR
-                && statementMemory.tryReserveBytes(sizeBytes);
-    }
-
-    /** @param table the one that the statement writes */
-    void addStatement(Evaluation evaluation, TableDefinition table, ReadTracker reads, Duration elapsedTime) {
+    /** @param rowHash the {@link RowDigest} of the rows that the statement's queries have returned */
+    void addStatement(RepeatableStatement statement, ReadTracker reads, long rowHash, Duration elapsedTime) {
         ReadSet added = reads.toReadSet();
         readMemory.reserveBytes(
                 READ_OBJECT_BYTES * added.getTablesCount() + (long) Integer.BYTES * added.getSerializedSize());
         readSet.setPosition(Math.min(readSet.getPosition(), added.getPosition()))
                 .addAllTables(added.getTablesList());
-        for (TableDefinition readTable : reads.listTables()) {
-            tablesById.putIfAbsent(readTable.tableId(), readTable);
-            evaluation.readsOwnTable |= readTable.tableId() == table.tableId();
-        }
+        reads.listTables().forEach(table -> tablesById.putIfAbsent(table.tableId(), table));
         evaluationTime = evaluationTime.plus(elapsedTime);
-        hasAllStatements = hasAllStatements && tryReserveBytes(evaluation.statement.sizeBytes());
+        hasAllStatements = hasAllStatements
+                && statementMemory.getUsedBytes() + statement.sizeBytes()
+                        <= statementMemory.getLimitBytes() / STATEMENT_MEMORY_DIVISOR
+                && statementMemory.tryReserveBytes(statement.sizeBytes());
         if (hasAllStatements) {
-            evaluations.add(evaluation);
-        } else {
-            evaluation.discardRowHashes();
+            evaluations.add(new Evaluation(statement.planner(), rowHash));
         }
     }
 
@@ -195,7 +122,7 @@ final class TransactionReads {
     }
 
     /**
-     * Evaluates all statements at one new position. Returns the read set for that position, or nothing if a row that one has read has changed.
+     * Evaluates all statements at one new position. Returns the read set for that position, or nothing if the rows of one differ.
      *
      * @param session reads committed rows, whatever the transaction has written
      */
@@ -207,22 +134,22 @@ final class TransactionReads {
         Map<Long, TableDefinition> heldTablesById = new LinkedHashMap<>();
         writtenTables.forEach(table -> heldTablesById.put(table.tableId(), table));
         readSet.getTablesList().forEach(read -> heldTablesById.computeIfAbsent(read.getTableId(), tablesById::get));
-        ReadSet.Builder result = ReadSet.newBuilder();
         try (BatchIterator _ = session.holdSnapshots(List.copyOf(heldTablesById.values()), statement, reads)) {
             for (Evaluation evaluation : evaluations) {
-                Comparison comparison = evaluation.repeatStatement(session, statement, reads);
-                if (comparison == Comparison.CHANGED) {
+                long rowHash = evaluation
+                        .planner()
+                        .runPlan(session, plan -> ChangeEvaluator.digestPlan(session, statement, reads, plan));
+                if (rowHash != evaluation.rowHash()) {
                     return Optional.empty();
-                }
-                if (comparison == Comparison.EXPLAINED_BY_FEED) {
-                    result.setFirstReadPosition(readSet.getPosition());
                 }
             }
         }
         // The first reads have the versions of the tables for which the rows were computed.
         Set<TableRead> tableReads = new LinkedHashSet<>(readSet.getTablesList());
         tableReads.addAll(reads.toReadSet().getTablesList());
-        return Optional.of(
-                result.setPosition(reads.getPosition()).addAllTables(tableReads).build());
+        return Optional.of(ReadSet.newBuilder()
+                .setPosition(reads.getPosition())
+                .addAllTables(tableReads)
+                .build());
     }
 }

@@ -256,7 +256,6 @@ public final class BulkCommit implements AutoCloseable {
                 .addAllWrites(createWrites(_ -> BulkStep.newBuilder().setCommittedBeginSlot(beginSlot)))
                 .setReadSet(getReadSet(header).toBuilder()
                         .setPosition(beginSlot)
-                        .clearFirstReadPosition()
                         .setDelaysBlindWrites(false)
                         .setBlindWriteRule(ReadSet.BlindWriteRule.SKIP_READ_KEYS))
                 .build();

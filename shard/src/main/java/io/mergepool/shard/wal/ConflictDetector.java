@@ -3,7 +3,6 @@ package io.mergepool.shard.wal;
 import com.google.common.collect.Iterables;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.AccessHistory;
-import io.mergepool.protocol.ReadSet;
 import io.mergepool.protocol.ReadSet.BlindWriteRule;
 import io.mergepool.protocol.TableWrite;
 import io.mergepool.protocol.WindowHistory;
@@ -176,20 +175,6 @@ final class ConflictDetector {
         return hasKeyAccess(statementWrites, keys.reads(), commit)
                 || Stream.of(statementWrites, statementReads, blindUpserts, blindDeletes)
                         .anyMatch(window -> hasKeyAccess(window, keys.writes(), commit));
-    }
-
-    /** Returns whether another statement may conflict with the record from its {@code first_read_position} on. */
-    boolean hasConflictSinceFirstRead(PendingCommit commit, StatementKeys keys) {
-        if (!commit.readSet.hasFirstReadPosition()) {
-            return false;
-        }
-        long position = commit.readSet.getFirstReadPosition();
-        ReadSet firstReads = ReadSet.newBuilder().setPosition(position).build();
-        return position < firstPosition
-                || Iterables.any(
-                        Iterables.concat(keys.reads(), keys.writes()),
-                        matcher -> statementWrites.hasAccess(matcher, firstReads, position))
-                || Iterables.any(keys.writes(), matcher -> statementReads.hasAccess(matcher, firstReads, position));
     }
 
     private static boolean hasKeyAccess(AccessWindow window, List<KeyMatcher> keys, PendingCommit commit) {

@@ -98,7 +98,7 @@ final class StatementAdmission {
             calls.refuseCommit(commit, calls.createRepeatError("its snapshot is of a later term"));
             return false;
         }
-        if (delay.isPresent() || hasConflict(commit, keys) || conflicts.hasConflictSinceFirstRead(commit, keys)) {
+        if (delay.isPresent() || hasConflict(commit, keys)) {
             refuseConflict(commit, keys);
             return false;
         }
@@ -111,13 +111,11 @@ final class StatementAdmission {
 
     /** Returns whether no evaluation follows a refusal of {@code commit}, which then has nothing to wait for. */
     private boolean hasFinalConflict(PendingCommit commit) {
-        StatementKeys keys = commit.statementKeys;
-        if (keys == null || !commit.readSet.getEndsAtKeyConflict()) {
-            return keys != null && conflicts.hasConflictSinceFirstRead(commit, keys);
-        }
-        return SafetyRule.ONLY_COMMON_KEY_ENDS_TRANSACTION.isEnforced()
-                ? conflicts.hasKeyConflict(commit, keys)
-                : hasConflict(commit, keys);
+        return commit.statementKeys != null
+                && commit.readSet.getEndsAtKeyConflict()
+                && (SafetyRule.ONLY_COMMON_KEY_ENDS_TRANSACTION.isEnforced()
+                        ? conflicts.hasKeyConflict(commit, commit.statementKeys)
+                        : hasConflict(commit, commit.statementKeys));
     }
 
     /** A record in a budget is returned, and its sender then waits in {@link StatementReservations}. */

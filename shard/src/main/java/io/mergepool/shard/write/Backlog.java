@@ -142,9 +142,7 @@ public final class Backlog {
     private List<ShareLimit> listLimits(Collection<ShareLimit> exposures) {
         List<ShareLimit> limits = new ArrayList<>(2 + exposures.size());
         limits.add(admissionLimit);
-        if (hasReserve) {
-            limits.add(boundLimit);
-        }
+        limits.add(boundLimit);
         limits.addAll(exposures);
         return limits;
     }

@@ -139,7 +139,9 @@ public final class ShareLimit {
                 computeHeadroom(amount, (double) limit.getAmount(unit) - getUsedAmount(unit)),
                 computeAvailableAmount(unit));
         double minShare = unit == Unit.METADATA ? minMetadataBytes : MIN_SHARE_FRACTION * limit.getAmount(unit);
-        double minHeadroom = isBound ? Math.min(minShare - amount, (double) limit.getAmount(unit) - getUsedAmount(unit)) : minShare - amount;
+        double minHeadroom = isBound
+                ? Math.min(minShare - amount, (double) limit.getAmount(unit) - getUsedAmount(unit))
+                : minShare - amount;
         return Math.max(headroom, minHeadroom);
     }
 
