@@ -135,3 +135,7 @@ So `pool_killed` ran again on the same ten machines, after `renice -n 19` for th
 | Unrepeated group-by | 31.8, **1.16 (1.35)** | 25.4, **1.09 (1.18)** |
 
 That removes most of the difference, and does not slow the baseline. The two runs were not alternated, and the two kinds of thread were not separated.
+
+**It is not in the product.** By reasoning, not by a run: a collector with a weight of 15 beside request threads of 1,024 gets almost nothing on saturated CPUs, so an overload would end in allocation stalls as
+long as a collection, which can exceed a busy node's lease of 0.75 s. A process cannot lower a nice value again without `CAP_SYS_NICE`. Untried: yielding only while the heap has room, where the process has that
+capability; and allocating less, though no site has more than a fifth.
