@@ -17,9 +17,10 @@ Each check was made by a model tester who had written none of the code, on real 
 | 9ef474eb | Overload and faults at the peak, with 75,000 operations at up to 1.4M rows/s under 22 faults | 1 | 1 | 1 | 0 |
 | 9ef474eb | Several streams, groups of up to 17 nodes, and 478 rounds of writes above 64 MiB beside other operations | 0 | 1 | 0 | 0 |
 | 9ef474eb | Clients, connectors, the operator's tools and upgrades | 2 | 1 | 2 | 2 |
+| 7c429480 | The fixes of partition drops, damaged shards, shared subplans and unread results | 0 | 0 | 0 | 0 |
 
 The second of those checks forced only about five faults under a short lease, and only read the write throttle, the Java client's changes and the blob server's. Neither had three blob servers or several streams.
-No check has yet covered the inference of date parameters, the leader's fair queues, the fixes of partition drops, of the variance of decimals, of `COPY`'s timeout, or those of the last two finds in values and `load`.
+No check has yet covered the expiry of tombstones and request ids, which takes a day, the fixes of the pool's attempts and reservations, the dashboard's, or the isolation of a drained node.
 
 ## Leads
 
@@ -30,13 +31,17 @@ Seen once or read, and not reproduced.
 - One sample of `bench extremes` had 42% of the heap unreserved, 3 s after a `DROP TABLE`.
 - A paused node answered `SELECT 1` on an open connection after the leader had refused its token.
 - After a restore to a store without CRC32C checksums, each metadata read of an old base file may download the whole object.
-- Another tenant's feed may evict conflict hashes, and cause a spurious 40001.
 - A handover longer than 15 s may skip the grace period of SIGTERM. An aborted bulk commit deletes staged files that an executor may still read, which fails only an attempt of its own sort.
 - After a kill of all nodes under 1,200 retrying writers, with all roles on 6 cores, a tenant with ingests of 400 KB had its throughput back about 50 s after their restart, and one ingest took 94 s. The nodes needed about 21 s to join, and up to 25 s more to replay and resolve its shards. The leader also says "no node serves shard" for an owner that has not fetched for 0.5 s.
 - Beside a restarting peer, a slow node stopped writes for 12 to 15 s.
 - With heaps of 768 MiB and an overload, most rows bypassed the assemblers. No metric counts the records that they return.
 - Seed 559 at da4b575e made no progress. Later traces differ.
-- pgjdbc's `autosave=always` reaches the limit of 1,000 savepoints.
+- Cold bursts of 3,600 to 5,000 writers on the nodes' CPUs caused two needless leader changes, and stalled a quiet tenant for 7 to 11 s.
+- Once one node leads several streams, they move together at each failover, and are never spread again.
+- After a partition drop on a full store and a takeover, a query at an earlier position might miss the removed files.
+- A nested query of 4.6 KB on tables of 7 rows had a plan of 12,855 lines, and took 16 s on busy CPUs.
+- `substring(s FROM '7')` takes the text as a position, where PostgreSQL takes a pattern. An untyped NULL parameter beside intervals is refused.
+- A node that is cut off from the store and its peers, but not from the scheduler, may still have its backlog counted twice.
 - Seed 1258 at 68f4a6a6 found the stream's record absent. Two bugs of the record's copy were fixed afterwards, but later traces differ.
 
 ## Earlier reproductions
