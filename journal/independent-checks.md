@@ -18,6 +18,7 @@ Each check was made by a model tester who had written none of the code, on real 
 | 9ef474eb | Several streams, groups of up to 17 nodes, and 478 rounds of writes above 64 MiB beside other operations | 0 | 1 | 0 | 0 |
 | 9ef474eb | Clients, connectors, the operator's tools and upgrades | 2 | 1 | 2 | 2 |
 | 7c429480 | The fixes of partition drops, damaged shards, shared subplans and unread results | 0 | 0 | 0 | 0 |
+| Up to b8cd3657 | The queue of writes, the handover of the access history, error codes, short reads and backlog shares | 2 | 0 | 0 | 2 |
 
 The second of those checks forced only about five faults under a short lease, and only read the write throttle, the Java client's changes and the blob server's. Neither had three blob servers or several streams.
 No check has yet covered the expiry of tombstones and request ids, which takes a day, the fixes of the pool's attempts and reservations, the dashboard's, or the isolation of a drained node.
@@ -37,6 +38,7 @@ Seen once or read, and not reproduced.
 - With heaps of 768 MiB and an overload, most rows bypassed the assemblers. No metric counts the records that they return.
 - Seed 559 at da4b575e made no progress. Later traces differ.
 - Cold bursts of 3,600 to 5,000 writers on the nodes' CPUs caused two needless leader changes, and stalled a quiet tenant for 7 to 11 s.
+- After a leader's kill, an `INSERT ... SELECT ... ORDER BY` with ties got 40001 without a conflict, probably because its digest depends on their order.
 - Once one node leads several streams, they move together at each failover, and are never spread again.
 - After a partition drop on a full store and a takeover, a query at an earlier position might miss the removed files.
 - A nested query of 4.6 KB on tables of 7 rows had a plan of 12,855 lines, and took 16 s on busy CPUs.
