@@ -4,7 +4,7 @@
 
 **How it shows:** A transaction runs `INSERT ... SELECT sum(...)`, a feed adds a row to the source, and the leader is killed. `COMMIT` gets 40001, although a feed's rows are no conflict.
 
-**Cause:** The statement returns another row when it is evaluated again. The leader must then confirm that no other statement has caused the difference, and a killed leader leaves no history.
+**Cause:** The statement returns another row when it is evaluated again. That counts as a conflict, because a killed leader leaves no history that could show a feed to be its only cause.
 
 **Open.** A repeat of the transaction succeeds.
 
