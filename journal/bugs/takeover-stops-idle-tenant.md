@@ -18,5 +18,6 @@ former room, until its second judgement. `DemandResponder` could release all suc
 A second cause is simulated. A large ingest is logged under the room from before a takeover, and reaches the successor after the inherited backlog. The cap is computed
 when that backlog is loaded, and the limit is not exceeded then. The ingest's rows exceed it afterwards without lowering the cap, so a tenant above its minimum share is refused until a merge:
 briefly with a working pool, and for the whole of an outage. `BacklogIsolationTest.admitsQuietTenantAfterTakeoverDuringLargeIngest` is an expected failure.
+Untried: lower the cap once whenever the rows exceed the limit while it is at its maximum. Rows, unlike files and bytes, do not grow without admission.
 
 **Test.** `SharePropertyTest`. Each of its three properties fails without its part of the rule.

@@ -440,8 +440,10 @@ public final class Backlog {
     private boolean isRefused(
             ShareLimit limit, Unit unit, BacklogSize writeSize, double headroom, boolean isBacklogLow) {
         long amount = writeSize.getAmount(unit);
-        boolean mayExceedHeadroom =
-                isBacklogLow && (limit.equals(admissionLimit) || amount > computeOversizedAmount(unit));
+        boolean mayExceedHeadroom = isBacklogLow
+                && (limit.equals(admissionLimit)
+                        || (!hasReserve && limit.equals(boundLimit))
+                        || amount > computeOversizedAmount(unit));
         return headroom <= 0 || (amount > headroom && !mayExceedHeadroom);
     }
 

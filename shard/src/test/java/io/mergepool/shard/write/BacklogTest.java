@@ -227,6 +227,14 @@ class BacklogTest {
     }
 
     @Test
+    void onlyMemberAdmitsWriteJustAboveShareBelowHalfOfBound() {
+        backlog.addSize(large, new BacklogSize(backlog.getBaseLimit().rowCount() * 49 / 100, 0, 0), true);
+
+        assertThat(findRefusal(large, new BacklogSize(backlog.getBaseLimit().rowCount() * 48 / 100, 0, 0)))
+                .isEmpty();
+    }
+
+    @Test
     void admitsWriteAboveShareOnlyWhileBacklogIsLow() {
         assertThat(countAdmittedWrites(large, new BacklogSize(5000, 0, 0))).isEqualTo(1);
         assertThat(countAdmittedWrites(small, new BacklogSize(5000, 0, 0))).isZero();
