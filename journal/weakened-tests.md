@@ -46,7 +46,7 @@ not listed.
 
 ## From 0.3.0 to 0.4.0
 
-These changes had no independent review when they were released. A model that made none of them judged them later. Its restorations have had no second review.
+These changes had no independent review when they were released. A model that made none of them judged them later. Its restorations are reviewed in the last section.
 
 | Change | Verdict |
 |---|---|
@@ -202,3 +202,25 @@ A model that made none of these changes judged every changed line of an existing
 | db5f1bee `WriteThrottleTest` and 03d35a74 `TenantChangesTest` deleted | Their code is deleted too |
 | `GroupQueryRunnerTest`, `QueryLifecycleTest` and `ScriptedCluster` since c9f7edbc | As strict: helpers, signatures, and parameters whose defaults keep the old behavior |
 | `RequestLedgerTest` and `BulkCommitTest` since c9f7edbc | The verdicts above hold. Each rewritten test still has its `@DetectsRemoval`, which shows that it forces its order |
+
+## From 34e13038 to 8611b6da
+
+Another model, which made none of these changes, judged them and the restorations of the previous two sections from their diffs, and ran nothing. Added cases are not listed.
+
+| Change | Verdict |
+|---|---|
+| aeafac44 `BacklogAudit`, `GroupLogTest` | Stricter than 0.4.0, and still **weaker than 0.3.0.** The allowance of a stale node counts the rows of the whole group, so it can hide unflushed rows that another node omits |
+| 60a5f6c5 the demo's executor | As strict: the workload equals the one before c71f81bc |
+| 4d4b04b2 staged files | Stricter than 0.4.0. The bulk commits of statements and of blind writes both pin their files |
+| 4d4b04b2 `RETRY_LATER` for a read | Restored for the seeds, with the same draws. In a scripted test, the invariant still lets any node refuse |
+| 4d4b04b2 `LogChecker` | Stricter than 0.4.0, and slightly weaker than 0.3.0: the two rows apply to each entry, and not to their sum |
+| 5da9d30f `StatementClient` | As strict as before 97f1e808 for seeds from 0 on: they limit and cancel no attempt |
+| b9c69e96 `BodyStoreTest` | As strict: it is the deleted test. No mistake was found in its fix |
+| cdd4bf55 `tools/promise-check` | Stricter. No limit changed, and every earlier fault and scenario remains a default. A register's rows in two tables are added, where one used to replace the other |
+| 64e7339b `SharePropertyTest` | As strict as before e780e676, with one more test. That test has no takeover or oversized write, after which minimum shares can still exceed the bound |
+| b8cd3657 `TransactionConflictTest.commitsRowsWithoutKeyHashesAlthoughFeedHasAddedMatchingRow` became an expected failure, without its sum into another table | **Weaker,** and it stays: the behavior that it required [lost a feed's writes](bugs/revalidated-transaction-overwrites-feed.md), and was never released. No mistake was found in the revert |
+| 4361b605, bcc2fe02 `TestGroup` | As strict: two fields whose defaults are the former constants |
+| `ReplicaTest`, `TestGroup`, `GroupQueryRunnerTest`, `QueryLifecycleTest`, `BulkCommitTest` since c9f7edbc | Each change has a verdict above |
+| `BacklogTest`, `RandomScenarioTest` since c9f7edbc | The verdicts above hold. The rest is as strict: a new signature, a removed `@ExpectedFailure` (aba30cc0), added cases and more expected events |
+
+The review found one mistake in the product: since b8cd3657, a group's only member refused a write just below half of its bound while almost half was in use, but admitted a larger one. 8611b6da fixes it, with a case in `BacklogTest`.
