@@ -36,6 +36,7 @@ Seen once or read, and not reproduced.
 - After a kill of all nodes under 1,200 retrying writers, with all roles on 6 cores, a tenant with ingests of 400 KB had its throughput back about 50 s after their restart, and one ingest took 94 s. The nodes needed about 21 s to join, and up to 25 s more to replay and resolve its shards. The leader also says "no node serves shard" for an owner that has not fetched for 0.5 s.
 - Beside a restarting peer, a slow node stopped writes for 12 to 15 s.
 - With heaps of 768 MiB and an overload, most rows bypassed the assemblers. No metric counts the records that they return.
+- Seed 301918 at b8cd3657 reports a read of a deleted delta file. The reader is a superseded prefetch, whose failure is only logged; the check exempts prefetches only until the node serves the shard. The check is unchanged.
 - Seed 559 at da4b575e made no progress. Later traces differ.
 - Cold bursts of 3,600 to 5,000 writers on the nodes' CPUs caused two needless leader changes, and stalled a quiet tenant for 7 to 11 s.
 - After a leader's kill, an `INSERT ... SELECT ... ORDER BY` with ties got 40001 without a conflict, probably because its digest depends on their order.

@@ -18,8 +18,10 @@
 | 615101 | db5f1bee | 251 | 1,561,971 | 248, 74, 122 | | Failed on the query p99 |
 | 615102 | db5f1bee | 55 | 1,556,911 | 185, 26, 46 | | Passed |
 | 615103 | db5f1bee | 11 | 1,562,076 | 164, 22, 37 | | Passed |
+| 717101 | f7cb5db7 | 79 | 1,559,005 | 248, 47, 75 | | Passed |
+| 717102 | f7cb5db7 | 223 | 1,554,076 | 441, 31, 50 | | Failed on the write p99, with 42 refusals at the limit of a successor's shards |
 
-The last three ran on another such machine, without c9f7edbc. In one run each, `request-cost.json` cost $118.0 a node-month on db5f1bee and $117.8 on c9f7edbc, and `bench queries --scale 0.1` had a ratio of 1.09 on both.
+The runs of db5f1bee and of f7cb5db7, which has the fixes of waits and backlog shares, each had another such machine, without c9f7edbc. In one run each, `request-cost.json` cost $118.0 a node-month on db5f1bee and $117.8 on c9f7edbc, and `bench queries --scale 0.1` had a ratio of 1.09 on both.
 
 ## Where the time goes
 
