@@ -37,6 +37,8 @@ Seen once or read, and not reproduced.
 - Beside a restarting peer, a slow node stopped writes for 12 to 15 s.
 - With heaps of 768 MiB and an overload, most rows bypassed the assemblers. No metric counts the records that they return.
 - Seed 301918 at b8cd3657 reports a read of a deleted delta file. The reader is a superseded prefetch, whose failure is only logged; the check exempts prefetches only until the node serves the shard. The check is unchanged.
+- Seed 304185 at b8cd3657 ends with an archive and slots of the log that were not deleted. It is not diagnosed.
+- In two runs, an executor or a node stopped gracefully without a signal from its script. The node's exit code was that of SIGHUP.
 - Seed 559 at da4b575e made no progress. Later traces differ.
 - Cold bursts of 3,600 to 5,000 writers on the nodes' CPUs caused two needless leader changes, and stalled a quiet tenant for 7 to 11 s.
 - After a leader's kill, an `INSERT ... SELECT ... ORDER BY` with ties got 40001 without a conflict, probably because its digest depends on their order.

@@ -24,3 +24,15 @@ Four nodes on six CPUs, which the run saturated, on a machine with a load averag
 | `4118b476` | All but `many-producers`, `large-statements` and `large-repeats` | The 14 of processes, the last four without clients | No wrong result in 6,677 acknowledged load writes and 4,357 committed history writes, 12 of them above 64 MiB. **12 gaps above their limits, and 3 timeouts of `/health`.** After the total outage, writes paused for 142 s, queries for 121 s and merges for 234 s. Simulations also used those CPUs then, and the nodes' ports opened about 45 s after their start |
 
 Starvation is the suspected cause of every gap; it was not isolated.
+
+## With link faults
+
+No run had a wrong result, and none passed.
+
+| Product | CPUs | Run | Result |
+|---|---|---|---|
+| ecbd2fa0 | 6, saturated | The new scenarios, 1 fault | 7 gaps above their limits |
+| e79e12a5 | The same | Everything | Abandoned unchecked, because a restart took 100 s |
+| e79e12a5 | The same | 5 scenarios, 7 link faults | Gaps of up to 2.7 s at the start. Every fault was within its limit |
+| 4118b476 | The same, shared with simulation seeds | All but 3 scenarios, 14 faults | 12 gaps and 3 timeouts of `/health`. After the total outage, writes paused for 142 s (limit 74) |
+| b8cd3657 | 12 of its own, on a busy machine | Everything, 21 faults | Writes paused for 2.1 s, 7 s after a blob server's pause, and queries for 2.7 s, 29 s after the total outage. No write gap followed that outage. After the last fault, one node stopped at a SIGHUP that the script had not sent |
