@@ -4,6 +4,7 @@ import static io.mergepool.simulation.ScriptedCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergepool.common.SafetyRule;
+import io.mergepool.memory.MemoryUse;
 import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
 import io.mergepool.storage.ShardRead;
@@ -18,6 +19,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Early revocation and prefetching, in virtual time. */
 class FailoverTest {
+    private static final Duration PREFETCH_DELAY = Duration.ofMinutes(1);
+
     private final ScriptedCluster script = new ScriptedCluster();
     private final Simulator simulator = script.simulator;
     private final SimulatedNode successor = script.startNode("successor");
@@ -132,6 +135,50 @@ class FailoverTest {
         System.gc();
 
         assertThat(table.get()).isNull();
+    }
+
+    /** The simulated node fails the test if it reads a deleted file of a shard that it serves. */
+    @Test
+    void readsNoFileForReplacedPrefetch() {
+        script.upsertRows(1, 1, 2, 3);
+        script.requestCompaction(false);
+        startDelayedPrefetch();
+        script.compactFully();
+        simulator.advanceTime(Duration.ofSeconds(3));
+        simulator.waitForResult(script.owner.host.releaseShard(SHARD));
+        prefetchShard();
+
+        assertSuccessorServesAllRows();
+        simulator.advanceTime(PREFETCH_DELAY);
+
+        simulator.waitForResult(successor.host.releaseShard(SHARD));
+        assertThat(successor.memory.getReservedBytes(MemoryUse.MEMTABLE)).isZero();
+    }
+
+    /** The simulated node fails the test if it deletes a file that it has open. */
+    @Test
+    void closesPrefetchedTableWhoseReplacementIsReplaced() {
+        script.upsertRows(1, 1, 2, 3);
+        script.compactFully();
+        prefetchShard();
+        startDelayedPrefetch();
+        simulator.waitForResult(script.owner.host.releaseShard(SHARD));
+        prefetchShard();
+        assertSuccessorServesAllRows();
+        script.owner = successor;
+
+        script.upsertRows(2, 1, 2, 3);
+        script.compactFully();
+        simulator.advanceTime(PREFETCH_DELAY);
+
+        assertThat(script.cluster.bucketChecker.listGarbage()).isEmpty();
+    }
+
+    private void startDelayedPrefetch() {
+        successor.backgroundDelay = () -> PREFETCH_DELAY;
+        var _ = successor.host.prefetchShard(SHARD, true);
+        simulator.advanceTime(Duration.ofMillis(100));
+        successor.backgroundDelay = () -> Duration.ofMillis(1);
     }
 
     @DetectsRemoval(SafetyRule.PREFETCH_REQUIRES_SAME_COLUMNS)

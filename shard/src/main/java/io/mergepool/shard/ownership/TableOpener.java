@@ -35,7 +35,12 @@ import org.slf4j.LoggerFactory;
  * journal/node-failover.md.
  */
 final class TableOpener {
-    private record Prefetch(int columnCount, Set<FileMetadata> files, ShardTable table, MemoryReservation memory) {}
+    private record Prefetch(int columnCount, Set<FileMetadata> files, ShardTable table, MemoryReservation memory) {
+        void close() {
+            table.close();
+            memory.close();
+        }
+    }
 
     private static final Logger LOGGER = LoggerFactory.getLogger(TableOpener.class);
     private static final Duration PREFETCH_RETENTION = Duration.ofSeconds(10);
@@ -102,15 +107,26 @@ final class TableOpener {
      * @param end completes on the event loop. The table is then discarded, unless a claim has taken it
      */
     CompletableFuture<Void> prefetchTable(Manifest manifest, CompletableFuture<Void> end) {
-        CompletableFuture<Optional<Prefetch>> prefetch =
-                readIfMemoryIsFree(manifest).exceptionally(error -> logFailure(manifest.getShard(), error));
+        CompletableFuture<Optional<Prefetch>> prefetch = new CompletableFuture<>();
+        CompletableFuture<Void> read =
+                completePrefetch(manifest.getShard(), prefetch, readIfMemoryIsFree(manifest, prefetch));
         Optional.ofNullable(prefetches.put(manifest.getShard(), prefetch)).ifPresent(TableOpener::discardPrefetch);
         var _ = end.thenRun(() -> {
             if (prefetches.remove(manifest.getShard(), prefetch)) {
                 discardPrefetch(prefetch);
             }
         });
-        return context.continueOnLoop(prefetch).thenAccept(_ -> {});
+        return context.continueOnLoop(read);
+    }
+
+    /** Passes the result of {@code read} to {@code prefetch}, or closes it if that has been discarded. */
+    private static CompletableFuture<Void> completePrefetch(
+            ShardId id, CompletableFuture<Optional<Prefetch>> prefetch, CompletableFuture<Optional<Prefetch>> read) {
+        return read.exceptionally(error -> logFailure(id, error)).thenAccept(result -> {
+            if (!prefetch.complete(result)) {
+                result.ifPresent(Prefetch::close);
+            }
+        });
     }
 
     /** The owner may have deleted a file meanwhile. */
@@ -120,11 +136,14 @@ final class TableOpener {
     }
 
     private CompletableFuture<Optional<Prefetch>> startPrefetch(ShardId id) {
-        CompletableFuture<Optional<Prefetch>> prefetch = StoredManifest.readManifest(context.store, id)
-                .thenCompose(stored -> stored.filter(manifest -> !manifest.getIsDropped())
-                        .map(this::readIfMemoryIsFree)
-                        .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())))
-                .exceptionally(error -> logFailure(id, error));
+        CompletableFuture<Optional<Prefetch>> prefetch = new CompletableFuture<>();
+        var _ = completePrefetch(
+                id,
+                prefetch,
+                StoredManifest.readManifest(context.store, id)
+                        .thenCompose(stored -> stored.filter(manifest -> !manifest.getIsDropped())
+                                .map(manifest -> readIfMemoryIsFree(manifest, prefetch))
+                                .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()))));
         // The replaced table keeps the common files open in the cache.
         Optional.ofNullable(prefetches.put(id, prefetch)).ifPresent(replaced -> {
             var _ = prefetch.thenRun(() -> discardPrefetch(replaced));
@@ -143,7 +162,8 @@ final class TableOpener {
         });
     }
 
-    private CompletableFuture<Optional<Prefetch>> readIfMemoryIsFree(Manifest manifest) {
+    /** Reads no file if {@code prefetch} is discarded before the background task starts. */
+    private CompletableFuture<Optional<Prefetch>> readIfMemoryIsFree(Manifest manifest, CompletableFuture<?> prefetch) {
         MemoryManager manager = context.environment.memory();
         long sizeBytes = ShardBacklog.estimateLoadBytes(manifest) + ShardBacklog.estimateKeyBytes(manifest);
         if (PageCountUpgrade.lacksPageCounts(manifest)
@@ -154,6 +174,10 @@ final class TableOpener {
         MemoryReservation memory = manager.createReservation(manifest.getTenantName(), MemoryUse.MEMTABLE);
         memory.forceReserveBytes(sizeBytes);
         return context.computeInBackground(() -> {
+            if (prefetch.isDone()) {
+                memory.close();
+                return Optional.empty();
+            }
             try {
                 return Optional.of(new Prefetch(
                         manifest.getSchema().getColumnsCount(),
@@ -236,10 +260,9 @@ final class TableOpener {
         prefetches.clear();
     }
 
+    /** Cancels an incomplete {@code prefetch}, which also discards the one that it has replaced. */
     private static void discardPrefetch(CompletableFuture<Optional<Prefetch>> prefetch) {
-        var _ = prefetch.thenAccept(result -> result.ifPresent(opened -> {
-            opened.table().close();
-            opened.memory().close();
-        }));
+        prefetch.complete(Optional.empty());
+        prefetch.join().ifPresent(Prefetch::close);
     }
 }
