@@ -122,7 +122,8 @@ final class StreamAdmission {
                 return;
             }
             if (entry.getAppendNumber() > lastNumber || SafetyRule.OWNER_ENTRY_IS_LOGGED_ONCE.isRemoved()) {
-                shard = StreamShard.recordEntry(shards, append.getShard(), entry, pipeline.getOpenSlot());
+                shard = StreamShard.recordEntry(
+                        shards, append.getShard(), entry, pipeline.getOpenSlot(), term.loop.getNanoTime());
                 isRepeat = false;
                 shard.lastFetchNanos = term.loop.getNanoTime();
                 pipeline.addEntry(shard.id, entry);

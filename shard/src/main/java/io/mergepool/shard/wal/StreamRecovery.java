@@ -274,16 +274,17 @@ final class StreamRecovery {
 
     private Map<ShardId, StreamShard> replaySlots() {
         Map<ShardId, StreamShard> shards = new LinkedHashMap<>();
+        long nowNanos = term.loop.getNanoTime();
         for (LogSlot slot : lastSlots) {
             if (slot.hasCheckpoint()) {
                 slot.getCheckpoint()
                         .getShardsList()
-                        .forEach(state -> shards.put(state.getShard(), new StreamShard(state)));
+                        .forEach(state -> shards.put(state.getShard(), new StreamShard(state, nowNanos)));
             } else if (SafetyRule.NEW_LEADER_REPLAYS_AFTER_CHECKPOINT.isEnforced()) {
                 for (LogSection section : slot.getSectionsList()) {
                     section.getEntriesList()
-                            .forEach(entry ->
-                                    StreamShard.recordEntry(shards, section.getShard(), entry, section.getSlot()));
+                            .forEach(entry -> StreamShard.recordEntry(
+                                    shards, section.getShard(), entry, section.getSlot(), nowNanos));
                 }
                 slot.getCreditsList()
                         .forEach(credit -> requireNonNull(shards.get(credit.getShard()))

@@ -6,6 +6,7 @@ import io.mergepool.protocol.LogVolume;
 import io.mergepool.protocol.SectionArchive;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.StreamShardState;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 /** A leader's state of one shard. The stored part is a function of the log and of the owner's flush reports. */
 final class StreamShard {
     private record SlotError(long slot, long attachment, String message) {}
+
+    /** The initial age of lastFetchNanos and lastCreditNanos. It exceeds every timeout; the clock's origin is arbitrary. */
+    private static final Duration INITIAL_FETCH_AGE = Duration.ofDays(365);
 
     final ShardId id;
     final long generation;
@@ -73,7 +77,7 @@ final class StreamShard {
 
     private @Nullable SlotError slotError;
 
-    StreamShard(StreamShardState state) {
+    StreamShard(StreamShardState state, long nowNanos) {
         id = state.getShard();
         generation = state.getGeneration();
         attachment = state.getAttachment();
@@ -91,17 +95,22 @@ final class StreamShard {
         archives = state.getArchivesList();
         archivedEndSlot = state.getArchivedEndSlot();
         room.restoreCredit(state.getCredit());
+        lastFetchNanos = nowNanos - INITIAL_FETCH_AGE.toNanos();
+        lastCreditNanos = lastFetchNanos;
     }
 
     /** Updates {@code shards} for an entry that is logged in {@code slot}, and returns the entry's shard. */
-    static StreamShard recordEntry(Map<ShardId, StreamShard> shards, ShardId id, LogEntry entry, long slot) {
+    static StreamShard recordEntry(
+            Map<ShardId, StreamShard> shards, ShardId id, LogEntry entry, long slot, long nowNanos) {
         StreamShard previous = shards.get(id);
         StreamShard shard = previous;
         if (shard == null || entry.getGeneration() > shard.generation) {
-            shard = new StreamShard(StreamShardState.newBuilder()
-                    .setShard(id)
-                    .setGeneration(entry.getGeneration())
-                    .build());
+            shard = new StreamShard(
+                    StreamShardState.newBuilder()
+                            .setShard(id)
+                            .setGeneration(entry.getGeneration())
+                            .build(),
+                    nowNanos);
             if (previous != null && previous.hasEditsForNextGeneration()) {
                 shard.neededSlot = previous.firstEditSlot.orElseThrow();
                 shard.endSlot = previous.endSlot;

@@ -112,7 +112,8 @@ final class TableEditLogger {
     /** Call {@link SlotPipeline#runAfterCommit} afterwards, in the same task. */
     void logEdit(TableEdit edit) {
         List<ShardId> ids = listShardIds(edit.tableId(), edit.shardCount()).toList();
-        ids.forEach(id -> StreamShard.recordEntry(shards, id, edit.entry(), pipeline.getOpenSlot()));
+        long nowNanos = term.loop.getNanoTime();
+        ids.forEach(id -> StreamShard.recordEntry(shards, id, edit.entry(), pipeline.getOpenSlot(), nowNanos));
         pipeline.addTableEdit(ids, edit.entry());
         RecentEdits edits = editsByTableId.computeIfAbsent(edit.tableId(), _ -> new RecentEdits(edit.shardCount()));
         if (edits.burstEditCount == 0 || term.hasElapsed(edits.lastEditNanos, MAX_DELAY)) {
