@@ -9,6 +9,8 @@
 **Fix:** When a row of parameters has such a NULL, the planner binds the statement with it as a date, and takes days or an interval if only
 that is valid. Statements that were valid keep their types. The literal `NULL` stays a date, as in PostgreSQL.
 
+`t + (? + INTERVAL 1 HOUR)` failed alike, because that NULL was always a time. It now follows the same rule.
+
 **Cost:** Up to two more bindings of the statement for each such row. All such NULLs of a row have the same meaning.
 
-**Test:** `SelectTest.nullParameterAfterTimeHasTypeThatStatementNeeds`, which fails without the fix.
+**Test:** `SelectTest.nullParameterAfterTimeHasTypeThatStatementNeeds` and `nullParameterBeforeIntervalHasTypeThatStatementNeeds`, which fail without the fix.

@@ -522,6 +522,32 @@ class SelectTest {
     }
 
     @Test
+    void substringDoesNotReadPatternAsPosition() throws Exception {
+        for (String arguments : List.of("FROM '7'", ", '7'", "FROM '2' FOR '3'", "FROM '[0-9]+'")) {
+            assertThatThrownBy(() -> server.queryRows("SELECT substring('a7cdefgh' " + arguments + ")"))
+                    .hasMessageContaining("substring with a pattern is not supported");
+        }
+        assertThatThrownBy(() -> server.queryRows("SELECT substring('a7cdefgh' FROM ?)", "7"))
+                .hasMessageContaining("substring with a pattern is not supported");
+        assertThat(server.queryText(
+                        "SELECT substr('abc', '2'), substring('abc', '2', 1), substring('abc' FOR '1'), substring('abc', ?)",
+                        3L))
+                .isEqualTo("bc|b|a|c");
+    }
+
+    @Test
+    void nullParameterBeforeIntervalHasTypeThatStatementNeeds() throws Exception {
+        for (String condition : List.of(
+                "joined_at + (? + INTERVAL 1 HOUR) > joined_at",
+                "joined_at - joined_at < ? - INTERVAL 1 HOUR",
+                "joined_at < ? + INTERVAL 1 HOUR")) {
+            assertThat(server.queryText("SELECT id FROM customers WHERE " + condition, new Object[] {null}))
+                    .as(condition)
+                    .isEmpty();
+        }
+    }
+
+    @Test
     void nullParameterAfterTimeHasTypeThatStatementNeeds() throws Exception {
         server.executeUpdate("CREATE TABLE loans (id INT PRIMARY KEY, due_on DATE)");
         server.executeUpdate("INSERT INTO loans VALUES (1, '2020-01-10'), (2, '2020-01-10'), (3, '2020-01-10')");

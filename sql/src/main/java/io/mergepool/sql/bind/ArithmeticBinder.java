@@ -50,6 +50,11 @@ final class ArithmeticBinder {
         } else if (operation == ScalarFunction.ADD && isTime(right)) {
             return bindTimeArithmetic(operation, coercions.resolveOperand(right), left);
         } else if (isAdditive
+                && right instanceof Operand.Interval
+                && left instanceof Operand.Untyped untyped
+                && context.isOffset(untyped)) {
+            return bindArithmetic(operation, Intervals.requireInterval(left), right);
+        } else if (isAdditive
                 && left instanceof Operand.Untyped
                 && (isTime(right) || right instanceof Operand.Interval)) {
             return bindTimeArithmetic(

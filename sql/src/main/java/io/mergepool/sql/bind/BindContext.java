@@ -226,17 +226,17 @@ final class BindContext {
         return scannedTableIds.contains(table.tableId());
     }
 
-    /** Makes a NULL parameter that is subtracted from a time stand for days or an interval, and not for another time. */
+    /** Makes a NULL parameter in "time - ?" or "? + interval" stand for days or an interval, and not for a time. */
     void subtractOffsets() {
         subtractsOffsets = true;
     }
 
     /**
-     * Returns whether {@code subtrahend} is a NULL that stands for days or an interval. A bound NULL does so if the statement
+     * Returns whether {@code operand} is a NULL that stands for days or an interval. A bound NULL does so if the statement
      * is valid only that way.
      */
-    boolean isOffset(Operand.Untyped subtrahend) {
-        if (subtrahend.value() != null || subtrahend.parameterIndex() == Operand.NO_PARAMETER) {
+    boolean isOffset(Operand.Untyped operand) {
+        if (operand.value() != null || operand.parameterIndex() == Operand.NO_PARAMETER) {
             return false;
         }
         if (hasBoundParameters && !hasSelectedNullTyping) {

@@ -8,6 +8,7 @@ import static io.mergepool.format.ColumnType.VARCHAR;
 import static io.mergepool.query.value.SqlErrors.createInvalidArgument;
 import static io.mergepool.query.value.SqlErrors.createUnsupported;
 
+import io.mergepool.common.ErrorReason;
 import io.mergepool.format.ColumnType;
 import io.mergepool.query.SqlLimits;
 import io.mergepool.query.expression.Expression;
@@ -82,10 +83,7 @@ final class FunctionBinder {
             case "upper", "ucase" -> bindSignature(ScalarFunction.UPPER, VARCHAR, VARCHAR);
             case "lower", "lcase" -> bindSignature(ScalarFunction.LOWER, VARCHAR, VARCHAR);
             case "length", "char_length", "character_length" -> bindSignature(ScalarFunction.LENGTH, INT, VARCHAR);
-            case "substring", "substr" ->
-                operands.size() == 2
-                        ? bindSignature(ScalarFunction.SUBSTRING, VARCHAR, VARCHAR, BIGINT)
-                        : bindSignature(ScalarFunction.SUBSTRING, VARCHAR, VARCHAR, BIGINT, BIGINT);
+            case "substring", "substr" -> bindSubstring();
             case "left" -> bindSignature(ScalarFunction.LEFT, VARCHAR, VARCHAR, BIGINT);
             case "right" -> bindSignature(ScalarFunction.RIGHT, VARCHAR, VARCHAR, BIGINT);
             case "strpos" -> bindSignature(ScalarFunction.POSITION, INT, VARCHAR, VARCHAR);
@@ -151,6 +149,23 @@ final class FunctionBinder {
                         ? createInvalidArgument(name + " needs an OVER clause")
                         : createUnsupported("The function " + SqlErrors.quoteValue(name));
         };
+    }
+
+    /** If substring has only text arguments, PostgreSQL reads a pattern and DuckDB a position. Both read a position in substr. */
+    private Expression bindSubstring() {
+        if (name.equals("substring")
+                && operands.size() > 1
+                && operands.stream()
+                        .skip(1)
+                        .allMatch(operand ->
+                                operand instanceof Operand.Untyped untyped && untyped.value() instanceof String)) {
+            throw createInvalidArgument(
+                    ErrorReason.UNSUPPORTED_FEATURE,
+                    "substring with a pattern is not supported; for a position that is text, use substr or CAST it to INT");
+        }
+        return operands.size() == 2
+                ? bindSignature(ScalarFunction.SUBSTRING, VARCHAR, VARCHAR, BIGINT)
+                : bindSignature(ScalarFunction.SUBSTRING, VARCHAR, VARCHAR, BIGINT, BIGINT);
     }
 
     /** The result is an instant only in UTC. */
