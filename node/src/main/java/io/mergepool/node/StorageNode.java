@@ -81,6 +81,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -93,7 +94,7 @@ final class StorageNode implements Incarnation {
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageNode.class);
     static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration SHUTDOWN_POLL_INTERVAL = Duration.ofMillis(50);
-    private static final Duration SHUTDOWN_STEP_TIMEOUT = Duration.ofSeconds(15);
+    static final Duration SHUTDOWN_STEP_TIMEOUT = Duration.ofSeconds(15);
 
     private final ElasticThreadPool requestPool = new ElasticThreadPool(createThreadFactory("request"));
     private final RequestThreads tenantThreads = new RequestThreads(requestPool::createExecutor);
@@ -375,8 +376,8 @@ final class StorageNode implements Incarnation {
         jobQueue.announceStop();
         long deadlineNanos = System.nanoTime() + gracePeriod.toNanos();
         try {
-            Futures.awaitResult(membership.leaveGroup(), SHUTDOWN_STEP_TIMEOUT, "hand over the shards");
-            Futures.awaitResult(host.resignStreams(), SHUTDOWN_STEP_TIMEOUT, "hand over the log streams");
+            awaitHandover(Futures.startOperation(membership::leaveGroup), "hand over the shards", deadlineNanos);
+            awaitHandover(host.resignStreams(), "hand over the log streams", deadlineNanos);
             server.shutdown();
             if (!awaitOpenCalls(deadlineNanos)) {
                 networkThreads.closeSockets(SHUTDOWN_STEP_TIMEOUT);
@@ -384,6 +385,21 @@ final class StorageNode implements Incarnation {
             Futures.awaitResult(host.stop(), SHUTDOWN_STEP_TIMEOUT, "end the node lease");
         } catch (MergepoolException error) {
             LOGGER.warn("Stopping without a complete handover: {}", error.getMessage());
+        }
+    }
+
+    /** After a failure or timeout of {@code handover}, the node keeps serving while statements run, until {@code deadlineNanos}. */
+    private void awaitHandover(CompletableFuture<Void> handover, String operation, long deadlineNanos)
+            throws InterruptedException {
+        try {
+            Futures.awaitResult(handover, SHUTDOWN_STEP_TIMEOUT, operation);
+        } catch (MergepoolException error) {
+            while (handover.state() != Future.State.SUCCESS) {
+                if (!queryEngine.hasRunningStatements() || System.nanoTime() - deadlineNanos >= 0) {
+                    throw error;
+                }
+                Thread.sleep(SHUTDOWN_POLL_INTERVAL);
+            }
         }
     }
 

@@ -513,6 +513,11 @@ public final class QueryEngine implements AutoCloseable {
         return !registrationsByQueryId.isEmpty() || peerLinks.hasQueries();
     }
 
+    /** Like {@link #hasRunningQueries}, but also counts a statement that is sending its result or committing. */
+    public boolean hasRunningStatements() {
+        return hasRunningQueries() || !statements.isEmpty();
+    }
+
     @Override
     public void close() {
         registrationsByQueryId
