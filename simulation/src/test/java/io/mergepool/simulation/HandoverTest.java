@@ -7,6 +7,8 @@ import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.shard.BucketLayout;
+import io.mergepool.simulation.SimulatedBucket.Fault;
+import io.mergepool.simulation.SimulatedBucket.Operation;
 import io.mergepool.storage.ShardRead;
 import io.mergepool.store.StoredMessages;
 import io.mergepool.testsupport.DetectsRemoval;
@@ -116,6 +118,41 @@ class HandoverTest {
 
         assertThat(script.getManifest()).isEqualTo(manifest);
         acquireOnSuccessor();
+        script.verifyRows();
+    }
+
+    @DetectsRemoval(SafetyRule.TABLE_REFUSES_INSTALL_FROM_BEFORE_EDIT)
+    void appliesPartitionDropWhileSwapOfInstallIsInFlight() {
+        verifyDropDuringSwap(OptionalLong.of(0));
+    }
+
+    @Test
+    void appliesTruncationWhileSwapOfInstallIsInFlight() {
+        verifyDropDuringSwap(OptionalLong.empty());
+    }
+
+    private void verifyDropDuringSwap(OptionalLong day) {
+        script.createTable();
+        script.upsertRows(1, 1, 2, 17, 18);
+        ScriptedCluster.Attempt attempt = script.beginDeltaMerge().uploadOutputs();
+        SimulatedBucket bucket = script.cluster.bucket;
+        bucket.setFaultScript(request ->
+                request.operation() == Operation.PUT && request.key().endsWith("/manifest") ? Fault.HOLD : Fault.NONE);
+        assertThat(attempt.reportResult().getIsAccepted()).isTrue();
+        script.waitUntil(() -> bucket.getHeldRequestCount() > 0);
+        CompletableFuture<?> handover = first.host.handOverShard(SHARD);
+
+        simulator.waitForResult(script.commitPartitionDrop(day, first.writer.createRequestId()));
+        script.expectedRows.keySet().removeIf(id -> TestTable.isInDay(id, day));
+        assertThat(simulator.waitForResult(queryFirstNode())).isEqualTo(script.expectedRows);
+        bucket.setFaultScript(_ -> Fault.NONE);
+        bucket.releaseHeldRequests();
+        simulator.waitForResult(handover);
+        commitRow(2, 19);
+
+        assertThat(simulator.waitForResult(queryFirstNode())).isEqualTo(script.expectedRows);
+        acquireOnSuccessor();
+        assertThat(script.getLiveNames()).doesNotContainAnyElementsOf(attempt.getInputNames());
         script.verifyRows();
     }
 

@@ -23,6 +23,7 @@ import io.mergepool.storage.visibility.ChangeLogPosition;
 import io.mergepool.storage.visibility.RowReference;
 import io.mergepool.storage.visibility.Segment;
 import io.mergepool.storage.visibility.SequenceRanges;
+import io.mergepool.storage.visibility.VisibilityResolver;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -49,6 +50,8 @@ public final class PreparedInstall implements AutoCloseable {
      * a search, because its publication has found that row in memory. So it waits for a larger search, unless a base file is replaced.
      */
     final long lastSearchedSequence;
+    /** That of the bitmaps which were carried over. A table edit replaces it. */
+    final VisibilityResolver resolver;
 
     private final AtomicBoolean isFinished = new AtomicBoolean();
     private final long snapshotSequence;
@@ -58,6 +61,7 @@ public final class PreparedInstall implements AutoCloseable {
     /** Carries over the visibility of {@code snapshot}, from which nothing may have been read. */
     PreparedInstall(ShardSnapshot snapshot, List<FileMetadata> inputs, List<BaseFile> outputFiles) {
         this.changeLogPosition = snapshot.getChangeLogPosition();
+        this.resolver = snapshot.resolver;
         this.snapshotSequence = snapshot.getLastSequence();
         this.lastSearchedSequence = inputs.stream()
                 .mapToLong(file -> file.getKind() == FileKind.DELTA ? file.getMaxSequence() : Long.MAX_VALUE)

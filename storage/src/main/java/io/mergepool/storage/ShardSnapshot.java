@@ -69,7 +69,7 @@ public final class ShardSnapshot implements AutoCloseable {
     private final HiddenRowLog hiddenRowLog;
 
     private final long lastSequence;
-    private final VisibilityResolver resolver;
+    final VisibilityResolver resolver;
     private final UnsearchedWrites unsearchedWrites;
     private final AtomicLong probedRowCount = new AtomicLong();
     private final AtomicLong readRowCount = new AtomicLong();

@@ -4,6 +4,7 @@ import com.google.common.base.Preconditions;
 import com.google.common.collect.Lists;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.TableSchema;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatches;
@@ -319,7 +320,11 @@ public final class ShardTable implements AutoCloseable {
         }
     }
 
-    /** Atomically replaces the inputs of {@code install} with its outputs. After a failure nothing has changed. */
+    /**
+     * Atomically replaces the inputs of {@code install} with its outputs. After a failure nothing has changed.
+     *
+     * @throws IllegalStateException if a table edit has followed the preparation, because the outputs do not reflect it
+     */
     public void commitInstall(PreparedInstall install) {
         synchronized (updateLock) {
             replaceFiles(install);
@@ -328,6 +333,10 @@ public final class ShardTable implements AutoCloseable {
 
     private void replaceFiles(PreparedInstall install) {
         ShardState current = state;
+        Preconditions.checkState(
+                install.resolver.equals(current.visibility().resolver())
+                        || SafetyRule.TABLE_REFUSES_INSTALL_FROM_BEFORE_EDIT.isRemoved(),
+                "A table edit has followed the preparation of the install");
         List<BaseFile> files = new ArrayList<>(current.fileSet().files);
         for (BaseFile input : install.inputFiles) {
             Preconditions.checkState(files.remove(input), "Input %s is no longer live", input.metadata.getName());
