@@ -19,6 +19,7 @@ import io.mergepool.testsupport.DetectsRemoval;
 import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -309,7 +310,7 @@ class FullStoreTest {
 
     /** The entry of a statement can name a sequence that an earlier owner has assigned. */
     @DetectsRemoval(SafetyRule.EARLY_DROP_KEEPS_SEQUENCES_OF_REPLAY)
-    void keepsFileThatHasMadeAnUnflushedRowLate() {
+    void keepsSequencesAfterDropOfFileThatHasMadeAnUnflushedRowLate() {
         mergeRowsAndRefuseFlushes();
         script.upsertRows(4, 1, 18);
         script.simulator.advanceTime(Duration.ofSeconds(10));
@@ -325,7 +326,6 @@ class FullStoreTest {
     }
 
     @Test
-    @ExpectedFailure("A replay needs the file in order to leave out the late row again")
     void deletesFileThatHasMadeAnUnflushedRowLate() {
         String droppedName = mergeRowsAndRefuseFlushes();
         script.upsertRows(4, 1, 18);
@@ -334,6 +334,53 @@ class FullStoreTest {
 
         script.simulator.advanceTime(ScriptedCluster.TIMEOUT);
         assertThat(script.listStoredFiles()).doesNotContain(droppedName);
+    }
+
+    @Test
+    @ExpectedFailure("The file's other rows need a new file, which a full store refuses")
+    void freesSpaceOfPartitionThatSharesItsFile() {
+        script.upsertRows(1, 1, 17);
+        script.requestCompaction(false);
+        String sharedName = script.getLiveNames().getFirst();
+        script.createTable();
+        acceptOnlyControlObjects();
+
+        script.dropPartitions(OptionalLong.of(0));
+
+        script.simulator.advanceTime(ScriptedCluster.TIMEOUT);
+        assertThat(script.listStoredFiles()).doesNotContain(sharedName);
+    }
+
+    /** The first flush ends before the drop, so its swap keeps only the selection of the later rows. */
+    @Test
+    void keepsSequencesAfterFlushOfSomeRowsBeforeDrop() {
+        String droppedName = mergeRowsAndRefuseFlushes();
+        // Unlike a refusal, a failure stops no writes.
+        script.cluster.bucket.setFaultScript(request -> request.key().endsWith(".delta") ? Fault.FAIL : Fault.NONE);
+        script.upsertRows(4, 1, 18, 19);
+        script.simulator.advanceTime(Duration.ofSeconds(10));
+        script.upsertRows(3, 2, 17, 1, 20, 18);
+        script.dropPartitions(OptionalLong.of(0));
+        refuseDeltaFiles();
+        script.waitUntil(() -> !script.getLiveNames().contains(droppedName));
+        long lastSequence = readLastSequence();
+        Map<Long, TestTable.Row> rows = script.queryRows();
+        long flushedSequence = script.getManifest().getFlushedSequence();
+
+        script.cluster.bucket.setFaultScript(request ->
+                request.key().endsWith(".delta") && script.getManifest().getFlushedSequence() > flushedSequence
+                        ? Fault.REFUSE
+                        : Fault.NONE);
+        script.waitUntil(() -> script.getManifest().getFlushedSequence() > flushedSequence);
+        assertThat(script.getManifest().getAppliedRows().getLoggedRowCount()).isEqualTo(5);
+        script.restartOwner();
+
+        assertThat(readLastSequence()).isEqualTo(lastSequence);
+        assertThat(script.queryRows()).isEqualTo(rows);
+        script.cluster.bucket.releaseHeldRequests();
+        script.waitUntil(() -> !script.getManifest().hasAppliedRows());
+        script.restartOwner();
+        assertThat(script.queryRows()).isEqualTo(rows);
     }
 
     @Test

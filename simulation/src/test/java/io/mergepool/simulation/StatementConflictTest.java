@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -222,6 +223,33 @@ class StatementConflictTest {
         script.compactFully();
         update.commitRecord();
         assertThat(readValues()).isEqualTo(Map.of(1L, 11L));
+    }
+
+    /** A replay that left out the update of id 2 would give id 3 a sequence that the delta file's partition tombstone covers. */
+    @Test
+    void replaysWithoutFileThatWasDroppedInFullStore() {
+        script.upsertRows(0, 1, 2, 17);
+        script.compactFully();
+        script.waitUntil(() -> script.listStoredFiles().equals(script.getLiveNames()));
+        script.createTable();
+        String droppedName = script.getLiveNames().getFirst();
+        script.upsertRows(0, 1, 18);
+        script.requestCompaction(false);
+        failFlushes();
+        evaluateAsOfSnapshot(createIncrement()).commitRecord();
+        script.dropPartitions(OptionalLong.of(0));
+        script.cluster.bucketChecker.allowEarlyDrops();
+        script.cluster.bucket.setFaultScript(request -> request.key().endsWith(".delta") ? Fault.REFUSE : Fault.NONE);
+        script.waitUntil(() -> !script.getLiveNames().contains(droppedName));
+        script.restartOwner();
+        script.cluster.bucket.releaseHeldRequests();
+        script.simulator.advanceTime(Duration.ofSeconds(20));
+
+        script.upsertRows(7, 3);
+        script.requestCompaction(false);
+        script.restartOwner();
+
+        assertThat(readValues()).isEqualTo(Map.of(3L, 7L, 17L, 10L, 18L, 10L));
     }
 
     @Test

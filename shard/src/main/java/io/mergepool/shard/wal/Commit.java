@@ -1,5 +1,6 @@
 package io.mergepool.shard.wal;
 
+import io.mergepool.protocol.AppliedRows;
 import io.mergepool.protocol.Manifest;
 import io.mergepool.protocol.ProducerState;
 import java.util.List;
@@ -20,6 +21,7 @@ public record Commit(
         List<byte[]> encodedBatches,
         long rowCount,
         long expandedBytes,
+        AppliedRows appliedRows,
         List<ProducerState> producers,
         long expiredSequence,
         long tombstoneHoldSequence,

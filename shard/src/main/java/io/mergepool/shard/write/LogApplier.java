@@ -124,11 +124,6 @@ public final class LogApplier implements ShardLog.Subscriber {
                 shard::executeSerially);
     }
 
-    /** Returns whether a published entry from {@code slot} on had a row that got no sequence. */
-    boolean hasLeftOutRowsFrom(long slot) {
-        return publisher.getLateRowEndSlot() > slot;
-    }
-
     public long getLastWriteNanos() {
         return lastWriteNanos;
     }

@@ -62,10 +62,10 @@ final class RowPublisher {
     private final HostContext context;
     private final OwnedShard shard;
     private final LateRowFilter filter;
+    private final RowSelections selections;
     private volatile TableSchema schema;
     private volatile long committedSequence;
     private volatile long firstUnappliedSlot = Long.MAX_VALUE;
-    private volatile long lateRowEndSlot;
     /** Serial executor only. The tombstones up to this sequence reject no row. */
     private long expiredSequence;
     /** Serial executor only. The slot of the begin record of the shard's reservation, or NO_BEGIN_SLOT. */
@@ -91,6 +91,7 @@ final class RowPublisher {
         this.tombstoneHoldSequence = shard.getManifest().getTombstoneHoldSequence();
         this.schema = TableSchema.fromMessage(shard.getManifest().getSchema());
         this.filter = new LateRowFilter(context, shard.getManifest());
+        this.selections = new RowSelections(shard.getManifest());
     }
 
     private static long findBeginSlot(Manifest manifest) {
@@ -125,11 +126,6 @@ final class RowPublisher {
     /** Returns the slot from which entries are left to the next owner, or Long.MAX_VALUE. Thread-safe. */
     long getFirstUnappliedSlot() {
         return SafetyRule.UNFILTERED_ENTRIES_STAY_IN_LOG.isEnforced() ? firstUnappliedSlot : Long.MAX_VALUE;
-    }
-
-    /** Returns the end of the last slots with a row that got no sequence, or 0. Thread-safe. */
-    long getLateRowEndSlot() {
-        return lateRowEndSlot;
     }
 
     /** Event loop only. */
@@ -170,7 +166,6 @@ final class RowPublisher {
         }
         long expandedBytes = loggedBytes;
         if (rowCount < loggedRowCount) {
-            lateRowEndSlot = position.endSlot();
             expandedBytes = parseBatches(blocks).stream()
                     .mapToLong(EncodedBatch::getExpandedBytes)
                     .sum();
@@ -186,6 +181,7 @@ final class RowPublisher {
                         blocks,
                         rowCount,
                         expandedBytes,
+                        selections.finishCommit(),
                         requests,
                         expiredSequence,
                         tombstoneHoldSequence,
@@ -341,12 +337,16 @@ final class RowPublisher {
         if (snapshot == null && laterSequences.isEmpty() && shard.getSchema().versioning() == null) {
             memory.setBytes(table == null ? 0 : publicationBytes);
             group.forEach(batch -> acceptedCounts.add(batch.getRowCount()));
+            selections.addAcceptedRows(rowCount);
             return publishRows(table, () -> EncodedBatch.decodeAll(group), rowCount, batches);
         }
         // The accepted rows are a second copy.
         memory.setBytes(2 * publicationBytes + (long) VersionFilter.BYTES_PER_ROW * rowCount);
         RowBatch rows = EncodedBatch.decodeAll(group);
-        int[] selection = filter.selectAcceptedRows(rows, expiredSequence, snapshot, laterSequences, table);
+        int[] selection = selections.hasStoredSelection()
+                ? selections.getStoredSelection(rowCount)
+                : filter.selectAcceptedRows(rows, expiredSequence, snapshot, laterSequences, table);
+        selections.addSelection(rowCount, selection);
         countAcceptedRows(group, selection, acceptedCounts);
         if (selection.length == 0) {
             return List.of();

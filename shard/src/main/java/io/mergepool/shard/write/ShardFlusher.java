@@ -8,7 +8,6 @@ import io.mergepool.format.batch.EncodedBatch;
 import io.mergepool.protocol.FileMetadata;
 import io.mergepool.protocol.LedgerState;
 import io.mergepool.protocol.Manifest;
-import io.mergepool.protocol.PartitionTombstone;
 import io.mergepool.protocol.ProducerState;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.BucketLayout;
@@ -159,10 +158,12 @@ public final class ShardFlusher {
         return KeyRanges.getNames(replacedFiles);
     }
 
-    List<PartitionTombstone> listUnflushedTombstones() {
-        return Stream.concat(flushingCommits.stream(), waitingCommits.stream())
-                .flatMap(commit -> commit.edits().tombstones().stream())
-                .toList();
+    /** Returns the commits from the manifest's position up to the last one with a partition drop or truncation. */
+    List<Commit> listCommitsUpToLastDrop() {
+        return Stream.concat(flushingCommits.stream(), waitingCommits.stream()).toList().reversed().stream()
+                .dropWhile(commit -> commit.edits().tombstones().isEmpty())
+                .toList()
+                .reversed();
     }
 
     /** Returns the fraction of the backlog bound that waits for a flush to start. */
@@ -417,7 +418,10 @@ public final class ShardFlusher {
                         manifest -> shard.getLog()
                                 .setManifestPosition(
                                         applyBulkEdits(TombstoneRetention.recordFlush(
-                                                LedgerStates.setLedger(addFile.apply(manifest), ledger),
+                                                LedgerStates.setLedger(
+                                                        addFile.apply(RowSelections.removeFlushedRows(
+                                                                manifest, flushingCommits)),
+                                                        ledger),
                                                 flushingCommits.getLast().expiredSequence())),
                                         flushingCommits.getLast().position().endSlot()),
                         () -> {
