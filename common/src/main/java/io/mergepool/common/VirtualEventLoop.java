@@ -1,7 +1,6 @@
 package io.mergepool.common;
 
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
 
@@ -10,7 +9,7 @@ import java.util.function.BooleanSupplier;
  * due time and then of submission. Not thread-safe.
  */
 public final class VirtualEventLoop implements EventLoop {
-    private static final class Task implements Timer {
+    private static final class Task implements Timer, Comparable<Task> {
         private final long dueNanos;
         private final long sequence;
         private Runnable action;
@@ -25,10 +24,16 @@ public final class VirtualEventLoop implements EventLoop {
         public void cancel() {
             action = () -> {};
         }
+
+        @Override
+        public int compareTo(Task other) {
+            return dueNanos == other.dueNanos
+                    ? Long.compare(sequence, other.sequence)
+                    : Long.compare(dueNanos, other.dueNanos);
+        }
     }
 
-    private final PriorityQueue<Task> tasks = new PriorityQueue<>(
-            Comparator.comparingLong((Task task) -> task.dueNanos).thenComparingLong(task -> task.sequence));
+    private final PriorityQueue<Task> tasks = new PriorityQueue<>();
     private long nowNanos;
     private long nextSequence;
 

@@ -37,6 +37,7 @@ import io.mergepool.store.ObjectStore.ObjectSummary;
 import io.mergepool.store.StoredMessages;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -68,7 +69,7 @@ final class BucketChecker implements SimulatedBucket.Listener {
 
     private record SlotDrops(String key, ListMultimap<ShardId, PartitionRange> ranges) {}
 
-    private static final Pattern SLOT_KEY = Pattern.compile(".*/wal/\\D*(\\d+)/(?:slots|copies)/(.*)");
+    private static final Pattern SLOT_KEY = Pattern.compile("/wal/\\D*(\\d+)/(?:slots|copies)/(.*)");
 
     private final SimulatedCluster cluster;
     private final Simulator simulator;
@@ -82,7 +83,7 @@ final class BucketChecker implements SimulatedBucket.Listener {
 
     private final Set<String> revokedNodeIds = new HashSet<>();
     /** The earliest simulated time at which an observer may consider each stored lease expired. */
-    private final Map<String, Long> expiryNanosByNodeId = new TreeMap<>();
+    private final Map<String, Long> expiryNanosByNodeId = new HashMap<>();
 
     /** The DROP_PARTITIONS entries of each stored slot, by stream and slot. Of several terms, the highest counts. */
     private final Map<Integer, NavigableMap<Long, SlotDrops>> dropsByStream = new TreeMap<>();
@@ -202,7 +203,7 @@ final class BucketChecker implements SimulatedBucket.Listener {
 
     private void recordLoggedDrops(String key, byte[] body) {
         Matcher matcher = SLOT_KEY.matcher(key);
-        if (!matcher.matches() || body.length == StoredMessages.FENCE_BYTES) {
+        if (!matcher.find() || body.length == StoredMessages.FENCE_BYTES) {
             return;
         }
         SlotDrops drops = new SlotDrops(matcher.group(2), ArrayListMultimap.create());

@@ -51,6 +51,10 @@ final class BucketFileCache implements FileCache {
 
     @Override
     public byte[] readFile(FileMetadata file) {
+        return readSharedBody(file).clone();
+    }
+
+    private byte[] readSharedBody(FileMetadata file) {
         if (isFailing) {
             throw new MergepoolException(ErrorCode.UNAVAILABLE, "Injected read fault for " + file.getName());
         }
@@ -61,7 +65,7 @@ final class BucketFileCache implements FileCache {
             }
             throw new MergepoolException(ErrorCode.NOT_FOUND, "Injected loss of " + file.getName());
         }
-        return bucket.readObject(file.getName()).orElseThrow(() -> {
+        return bucket.findSharedBody(file.getName()).orElseThrow(() -> {
             missingFileHandler.accept(file.getName());
             return new MergepoolException(ErrorCode.NOT_FOUND, "File " + file.getName() + " is missing");
         });
@@ -78,7 +82,7 @@ final class BucketFileCache implements FileCache {
 
             @Override
             public void read(long position, byte[] target, int offset, int length) {
-                System.arraycopy(readFile(file), (int) position, target, offset, length);
+                System.arraycopy(readSharedBody(file), (int) position, target, offset, length);
                 if (position > 0
                         && position == file.getKeyIndexOffset()
                         && getFault.apply(file.getName()) == DerivedDataFault.CORRUPT) {

@@ -138,7 +138,12 @@ final class SimulatedBucket {
     }
 
     Optional<byte[]> readObject(String key) {
-        return contents.get(key).join().map(StoredObject::body);
+        return findSharedBody(key).map(byte[]::clone);
+    }
+
+    /** Like {@link #readObject}, without a copy. The caller must not change the result. */
+    Optional<byte[]> findSharedBody(String key) {
+        return contents.findSharedBody(key);
     }
 
     List<String> listKeys(String prefix) {

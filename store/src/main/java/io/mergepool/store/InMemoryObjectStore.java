@@ -8,16 +8,19 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
 /** A deterministic bucket for tests and the simulation. Every returned future is already complete. */
 public final class InMemoryObjectStore implements ObjectStore {
-    private final NavigableMap<String, StoredObject> objects = new TreeMap<>(ObjectKeys.ORDER);
+    private final Map<String, StoredObject> objects = new HashMap<>();
+    private final NavigableSet<String> sortedKeys = new TreeSet<>(ObjectKeys.ORDER);
     private long writeCount;
 
     @Override
@@ -43,6 +46,11 @@ public final class InMemoryObjectStore implements ObjectStore {
     public synchronized CompletableFuture<Optional<StoredObject>> get(String key) {
         return completedFuture(Optional.ofNullable(objects.get(key))
                 .map(object -> new StoredObject(object.body().clone(), object.etag())));
+    }
+
+    /** Returns the stored array itself, which the caller must not change. */
+    public synchronized Optional<byte[]> findSharedBody(String key) {
+        return Optional.ofNullable(objects.get(key)).map(StoredObject::body);
     }
 
     @Override
@@ -77,15 +85,17 @@ public final class InMemoryObjectStore implements ObjectStore {
 
     @Override
     public synchronized CompletableFuture<List<ObjectSummary>> list(String prefix) {
-        return completedFuture(objects.tailMap(prefix, true).entrySet().stream()
-                .takeWhile(entry -> entry.getKey().startsWith(prefix))
-                .map(entry -> new ObjectSummary(entry.getKey(), entry.getValue().body().length))
+        return completedFuture(sortedKeys.tailSet(prefix, true).stream()
+                .takeWhile(key -> key.startsWith(prefix))
+                .map(key ->
+                        new ObjectSummary(key, requireNonNull(objects.get(key)).body().length))
                 .toList());
     }
 
     @Override
     public synchronized CompletableFuture<Void> delete(List<String> keys) {
         keys.forEach(objects::remove);
+        keys.forEach(sortedKeys::remove);
         return completedFuture(null);
     }
 
@@ -94,7 +104,9 @@ public final class InMemoryObjectStore implements ObjectStore {
         body.duplicate().get(bytes);
         writeCount++;
         String etag = "\"" + writeCount + "\"";
-        objects.put(key, new StoredObject(bytes, etag));
+        if (objects.put(key, new StoredObject(bytes, etag)) == null) {
+            sortedKeys.add(key);
+        }
         return etag;
     }
 }
