@@ -26,4 +26,4 @@ A trace of each attempt then showed the simulated client as a cause. It gave up 
 earlier one. A bulk commit takes over a second, so attempts arrived faster than they ended. In seed -1415, 104 attempts of two requests were running, and both had long been committed.
 
 In negative seeds, the client now accepts a slow attempt's result, runs at most two attempts of a request, and cancels them once it is acknowledged.
-The other seeds keep the earlier client, because it triggers [an open bug](bugs/repeated-attempts-delay-each-other.md). The limit of two minutes is unchanged.
+The other seeds keep the earlier client, because it triggered [another bug](bugs/repeated-attempts-delay-each-other.md). The limit of two minutes is unchanged.
