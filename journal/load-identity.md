@@ -22,4 +22,4 @@ The generation is recorded before the rows are sent and is their batch number, s
 
 The fingerprint is computed batch by batch, so one call with `find_repeat` checks up to 256 prefixes. 0.3.0 ended its batches at a boundary of the chunks of up to 512 rows, so that finds them whatever the table's columns were. One call for each candidate would have sent about 100 times as many rows.
 
-**Wrong guess.** 0.2.0 was assumed to have the same chunks. Its chunks depended on the column count and on the length of the input text, which the staged rows no longer show. So the search also reports that a ledger has the batch number with other rows, and the load is refused then.
+**Wrong guess.** 0.2.0 was assumed to have the same chunks. Its chunks depended on the column count and on the length of the input text, which the staged rows no longer show. So the search also reports that a ledger has the batch number with other rows, and the load is refused then. For values that are not long, the column count alone gives them, so a [second search](bugs/load-repeats-rows-after-upgrade.md) now tries those.

@@ -18,6 +18,9 @@ Neither reference has a fixed scale for a quotient. For the `DECIMAL(38, 2)` val
 | PostgreSQL 18.6 | 1285714285714285714285.72 | 0.00142857142857142857 | `numeric`, with a scale for each value |
 | DuckDB 1.5.1 | 1.2857142857142858e21 | 0.0014285714285714286 | `DOUBLE` |
 
+No choice of type fixes it. The schema is announced before a row is read, so `SELECT sum(x) / 7` has one scale s for every content of the table. For the sum 0.01 it returns 18 digits after the point today, so s < 18 changes that answer.
+For the sum 9e21 it needs 22 integer digits, so s > 16 exceeds the 38 digits of `decimal128`. A fix must therefore change answers, or widen the result beyond 38 digits.
+
 PostgreSQL's two results need 42 digits in one Arrow column. These options were rejected:
 
 | Option | Why not |

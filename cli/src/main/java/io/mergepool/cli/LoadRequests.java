@@ -21,16 +21,29 @@ record LoadRequests(
         String tableName,
         StagedRows rows,
         LongConsumer progressListener) {
-    /** The start of a chunk of the staged rows, or their end. */
-    record Offset(long position, long rowIndex) {
-        static final Offset START = new Offset(0, 0);
+    /**
+     * A row of the staged rows, or their end.
+     *
+     * @param position that of its chunk
+     * @param chunkRowIndex its index in that chunk
+     */
+    record Offset(long position, int chunkRowIndex, long rowIndex) {
+        static final Offset START = new Offset(0, 0, 0);
     }
 
-    /** The {@code rowCount} rows from {@code start} on, in batches that end at the first chunk boundary from {@code rowLimit} on. */
-    record Range(Offset start, long rowCount, long rowLimit) {}
+    /**
+     * The {@code rowCount} rows from {@code start} on, in batches that end at the first chunk boundary from {@code rowLimit} on.
+     *
+     * @param splitsChunks whether a batch instead ends at each multiple of {@code rowLimit}
+     */
+    record Range(Offset start, long rowCount, long rowLimit, boolean splitsChunks) {}
 
     Range selectRemainingRows(Offset start) {
-        return new Range(start, rows.getRowCount() - start.rowIndex(), rows.computeBatchRowLimit());
+        return selectRows(start, rows.getRowCount() - start.rowIndex());
+    }
+
+    Range selectRows(Offset start, long rowCount) {
+        return new Range(start, rowCount, rows.computeBatchRowLimit(), false);
     }
 
     void ingestRows(Range range, String producerId, long batchNumber) {
@@ -63,36 +76,57 @@ record LoadRequests(
         retries.runRequest(() -> client.ingest(tableName, VectorSchemaRoot.of(), key, value));
     }
 
-    /** Returns the end of the first chunk that is {@code rowCount} rows or {@code sizeBytes} after {@code start}. */
-    Offset skipChunks(Offset start, long rowCount, long sizeBytes) throws IOException {
-        rows.setPosition(start.position());
-        long skippedCount = 0;
-        while (skippedCount < rowCount && rows.getPosition() - start.position() < sizeBytes && rows.loadNextBatch(1)) {
-            skippedCount += rows.getBatch().getRowCount();
+    /** Returns the offset after {@code rowCount} rows, or after the first chunk that ends {@code sizeBytes} after {@code start}. */
+    Offset skipRows(Offset start, long rowCount, long sizeBytes) throws IOException {
+        long endRowIndex = start.rowIndex() + rowCount;
+        long position = start.position();
+        long rowIndex = start.rowIndex() - start.chunkRowIndex();
+        rows.setPosition(position);
+        while (position - start.position() < sizeBytes && rows.loadNextBatch(1)) {
+            if (rowIndex + rows.getBatch().getRowCount() > endRowIndex) {
+                return new Offset(position, (int) (endRowIndex - rowIndex), endRowIndex);
+            }
+            rowIndex += rows.getBatch().getRowCount();
+            position = rows.getPosition();
         }
-        return new Offset(rows.getPosition(), start.rowIndex() + skippedCount);
+        return new Offset(position, 0, rowIndex);
     }
 
     private Iterable<VectorSchemaRoot> readBatches(Range range) {
-        return () -> {
-            rows.setPosition(range.start().position());
-            return new AbstractIterator<>() {
-                private long sentRowCount;
+        return () -> new AbstractIterator<>() {
+            private Offset next = range.start();
 
-                @Override
-                protected @Nullable VectorSchemaRoot computeNext() {
-                    progressListener.accept(range.start().rowIndex() + sentRowCount);
-                    try {
-                        if (!rows.loadNextBatch(Math.min(range.rowLimit(), range.rowCount() - sentRowCount))) {
-                            return endOfData();
-                        }
-                    } catch (IOException error) {
-                        throw new UncheckedIOException(error);
-                    }
-                    sentRowCount += rows.getBatch().getRowCount();
-                    return rows.getInputColumns();
+            @Override
+            protected @Nullable VectorSchemaRoot computeNext() {
+                progressListener.accept(next.rowIndex());
+                long sentRowCount = next.rowIndex() - range.start().rowIndex();
+                long remainingCount = Math.min(range.rowCount() - sentRowCount, rows.getRowCount() - next.rowIndex());
+                if (remainingCount == 0) {
+                    return endOfData();
                 }
-            };
+                long maxRowCount = range.splitsChunks()
+                        ? Math.min(remainingCount, range.rowLimit() - sentRowCount % range.rowLimit())
+                        : remainingCount;
+                try {
+                    next = loadBatch(next, Math.min(range.rowLimit(), maxRowCount), maxRowCount);
+                } catch (IOException error) {
+                    throw new UncheckedIOException(error);
+                }
+                return rows.getInputColumns();
+            }
         };
+    }
+
+    /** Fills the batch from {@code start} to the first chunk boundary from {@code rowLimit} on, with at most {@code maxRowCount} rows. Returns its end. */
+    private Offset loadBatch(Offset start, long rowLimit, long maxRowCount) throws IOException {
+        rows.setPosition(start.position());
+        rows.loadNextBatch(start.chunkRowIndex() + rowLimit);
+        int loadedCount = rows.getBatch().getRowCount() - start.chunkRowIndex();
+        int rowCount = (int) Math.min(loadedCount, maxRowCount);
+        int lastChunkRowIndex = rows.getLastChunkRowCount() - (loadedCount - rowCount);
+        rows.retainBatchRows(start.chunkRowIndex(), rowCount);
+        return rowCount == loadedCount
+                ? new Offset(rows.getPosition(), 0, start.rowIndex() + rowCount)
+                : new Offset(rows.getLastChunkPosition(), lastChunkRowIndex, start.rowIndex() + rowCount);
     }
 }

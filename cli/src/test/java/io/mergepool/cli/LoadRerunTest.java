@@ -18,10 +18,13 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.arrow.vector.BigIntVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @ExtendWith(TestCluster.Shared.class)
@@ -164,6 +167,69 @@ class LoadRerunTest {
                 .startsWith("id\n2\n");
         assertThat(loadEvents(tenantName, file)).startsWith("Stored nothing");
         assertThat(runSql(tenantName, "SELECT id FROM events")).isEqualTo("id\n");
+    }
+
+    /** 0.2.0 ended a batch at the first multiple of 32,768 / columnCount, rounded up, from 100,000 rows. */
+    @ParameterizedTest
+    @CsvSource({"1, 131072, 1", "3, 109230, 1", "3, 109230, 2", "3, 109230, 3"})
+    void storesOnlyRowsThatLoadOfRelease020HasNot(int columnCount, int batchRowCount, int batchCount)
+            throws IOException {
+        String tenantName = createEventsWithDroppedColumns(columnCount - 1, 0);
+        int rowCount = 270_000;
+        int loadedRowCount = Math.min(rowCount, batchCount * batchRowCount);
+        sendBatchesOfRelease020(tenantName, loadedRowCount, batchRowCount);
+        runSql(tenantName, "TRUNCATE events");
+        Path file = writeIds(rowCount);
+
+        loadEvents(tenantName, file);
+
+        assertThat(runSql(
+                        tenantName,
+                        "SELECT count(*) n, count_if(id < %d) earlier FROM events; TRUNCATE events"
+                                .formatted(loadedRowCount)))
+                .startsWith("n,earlier\n%d,0\n".formatted(rowCount - loadedRowCount));
+        assertThat(loadEvents(tenantName, file)).startsWith("Stored nothing");
+    }
+
+    @Test
+    void refusesFileThatMayHaveGrownSinceLoadOfRelease020() throws IOException {
+        String tenantName = createEventsWithDroppedColumns(0, 0);
+        sendBatchesOfRelease020(tenantName, 102_400, 102_400);
+        runSql(tenantName, "TRUNCATE events");
+
+        assertThatThrownBy(() -> loadEvents(tenantName, writeIds(110_000)))
+                .hasMessageContaining("has loaded the first 102400 of these 110000 rows");
+        assertThat(runSql(tenantName, "SELECT count(*) n FROM events")).isEqualTo("n\n0\n");
+    }
+
+    @Test
+    void loadsWholeFileThatHasGrownSinceLoadOfRelease020() throws IOException {
+        String tenantName = createEventsWithDroppedColumns(0, 0);
+        sendBatchesOfRelease020(tenantName, 32_768, 32_768);
+
+        assertThat(loadEvents(tenantName, writeIds(110_000))).startsWith("Loaded 110000 rows");
+    }
+
+    private Path writeIds(int rowCount) throws IOException {
+        return Files.writeString(
+                directory.resolve("events.csv"),
+                IntStream.range(0, rowCount).mapToObj("%d\n"::formatted).collect(Collectors.joining("", "id\n", "")));
+    }
+
+    /** Sends the rows of {@link #writeIds} under the value of --producer-id itself. */
+    private void sendBatchesOfRelease020(String tenantName, int rowCount, int batchRowCount) throws IOException {
+        try (MergepoolClient client = cluster.getLocalCluster()
+                        .connect(cluster.getLocalCluster().loadTenantToken(tenantName));
+                BigIntVector ids = new BigIntVector("id", client.getAllocator())) {
+            for (int startId = 0; startId < rowCount; startId += batchRowCount) {
+                int count = Math.min(batchRowCount, rowCount - startId);
+                for (int index = 0; index < count; index++) {
+                    ids.setSafe(index, startId + index);
+                }
+                ids.setValueCount(count);
+                client.ingest("events", VectorSchemaRoot.of(ids), "job", startId / batchRowCount + 1);
+            }
+        }
     }
 
     @Test

@@ -285,6 +285,37 @@ class LegacyRepeatTest {
     }
 
     @Test
+    void refusesRowsThatCannotRepeatLastBatchOfFormatVersion1() throws IOException {
+        for (int shardIndex = 0; shardIndex < 2; shardIndex++) {
+            addToLedger(shardIndex, identifyStatement(1, ""), ProducerState.Builder::clearRequestHash);
+        }
+        RequestId update =
+                identifyStatement(1, "").toBuilder().setProducerId("update").build();
+        addToLedger(0, update, request -> request.clearRequestHash().setChangedRowCount(1));
+        startNode();
+
+        assertFails(ErrorCode.INVALID_ARGUMENT, () -> ingestRows(1, keys[0]));
+        assertFails(
+                ErrorCode.INVALID_ARGUMENT,
+                () -> client.executeWithId("update", 1, "INSERT INTO t VALUES (%d, 5)".formatted(keys[0])));
+        assertThat(queryValues()).containsExactly(0L, 0L);
+        ingestRows(1, keys[0], keys[1]);
+        client.executeWithId("update", 1, "INSERT INTO t VALUES (%d, 5)".formatted(keys[1]));
+        assertThat(queryValues()).containsExactly(0L, 5L);
+    }
+
+    @Test
+    @ExpectedFailure("Format version 1 stored no content, so other rows cannot be told from a repeat")
+    void storesOtherRowsUnderLastBatchNumberOfFormatVersion1() throws IOException {
+        addToLedger(0, identifyStatement(1, ""), ProducerState.Builder::clearRequestHash);
+        startNode();
+
+        ingestRows(1, keys[0]);
+
+        assertThat(queryValues()).containsExactly(9L, 0L);
+    }
+
+    @Test
     void searchFindsCommittedPrefixOrUsedNumberAndStoresNothing() throws IOException {
         addStatement(0, 2, INCREMENT, 0);
         startNode();

@@ -65,6 +65,8 @@ public final class StagedRows implements AutoCloseable {
     private final Set<String> absentColumnNames = new HashSet<>();
     private long rowCount;
     private long readPosition;
+    private long lastChunkPosition;
+    private int lastChunkRowCount;
 
     // Of the finished input files.
     private long finishedRowCount;
@@ -193,10 +195,41 @@ public final class StagedRows implements AutoCloseable {
                         .mapToLong(FieldVector::getBufferSize)
                         .sum();
                 VectorSchemaRootAppender.append(false, batch, chunk);
+                lastChunkRowCount = chunk.getRowCount();
             }
+            lastChunkPosition = readPosition;
             readPosition = file.position();
         }
         return batch.getRowCount() > 0;
+    }
+
+    /** Returns the byte offset of the chunk that {@link #loadNextBatch} has appended last. */
+    public long getLastChunkPosition() {
+        return lastChunkPosition;
+    }
+
+    public int getLastChunkRowCount() {
+        return lastChunkRowCount;
+    }
+
+    /** Reduces the batch to {@code rowCount} rows from {@code startIndex} on. */
+    public void retainBatchRows(int startIndex, int rowCount) {
+        if (rowCount == batch.getRowCount()) {
+            return;
+        }
+        try (VectorSchemaRoot retained = VectorSchemaRoot.create(batch.getSchema(), allocator)) {
+            retained.allocateNew();
+            for (int columnIndex = 0; columnIndex < batch.getFieldVectors().size(); columnIndex++) {
+                FieldVector source = batch.getVector(columnIndex);
+                FieldVector target = retained.getVector(columnIndex);
+                for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                    target.copyFromSafe(startIndex + rowIndex, rowIndex, source);
+                }
+                target.setValueCount(rowCount);
+                target.makeTransferPair(source).transfer();
+            }
+        }
+        batch.setRowCount(rowCount);
     }
 
     private void readChunk(VectorSchemaRoot chunk) throws IOException {

@@ -14,6 +14,9 @@ import io.mergepool.query.plan.PlanNode;
 import io.mergepool.query.plan.RowChange;
 import io.mergepool.query.scan.ScanPlan;
 import io.mergepool.sql.plan.StatementPlan;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -115,8 +118,36 @@ public final class LegacyRequest {
             removeSelectedRows(changes);
             return rowCount;
         }
-        long remainingCount = changes.retainShards(shardIndex -> !isApplied(shardIndex));
-        return mutatedShardIndexes.isEmpty() ? rowCount : remainingCount + countMutatedRows();
+        if (mutatedShardIndexes.isEmpty()) {
+            removeConstantRows(changes);
+            return rowCount;
+        }
+        return changes.retainShards(shardIndex -> !isApplied(shardIndex)) + countMutatedRows();
+    }
+
+    /**
+     * An entry of format version 1 has no content. It still belongs to another request if it counts updated rows, or if this one has
+     * no rows for its shard. A producer that has used one number for several requests may be repeating any, so no row is stored.
+     */
+    private void removeConstantRows(ChangeSet changes) {
+        Set<Integer> writtenShardIndexes = new HashSet<>();
+        var _ = changes.retainShards(shardIndex -> {
+            writtenShardIndexes.add(shardIndex);
+            return !isApplied(shardIndex);
+        });
+        Map<Integer, LedgerOutcome> version1Outcomes = selectVersion1Outcomes();
+        boolean hasOtherRequest = !writtenShardIndexes.containsAll(version1Outcomes.keySet())
+                || version1Outcomes.values().stream().anyMatch(outcome -> outcome.getChangedRowCount() > 0);
+        if (hasOtherRequest && !Collections.disjoint(writtenShardIndexes, version1Outcomes.keySet())) {
+            throw new MergepoolException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "Release 0.1.0 has stored another request with batch_number=%d in table %s. Continue above that number or use a new producer_id"
+                            .formatted(requestId.getBatchNumber(), table.name()));
+        }
+    }
+
+    private Map<Integer, LedgerOutcome> selectVersion1Outcomes() {
+        return Maps.filterValues(outcomes.outcomes(), LedgerOutcome::getIsFormatVersion1);
     }
 
     /**
@@ -124,10 +155,8 @@ public final class LegacyRequest {
      * In version 1 it had none. The rows for further shards may then be new in its source, or the rest of an interrupted statement.
      */
     private void removeSelectedRows(ChangeSet changes) {
-        LedgerOutcomes version1Outcomes = new LedgerOutcomes(
-                Maps.filterValues(outcomes.outcomes(), LedgerOutcome::getIsFormatVersion1),
-                outcomes.hasReachedBatchNumber(),
-                outcomes.errors());
+        LedgerOutcomes version1Outcomes =
+                new LedgerOutcomes(selectVersion1Outcomes(), outcomes.hasReachedBatchNumber(), outcomes.errors());
         long remainingCount = changes.retainShards(
                 shardIndex -> version1Outcomes.findOutcome(shardIndex).isEmpty());
         if (remainingCount > 0 && !version1Outcomes.outcomes().isEmpty()) {

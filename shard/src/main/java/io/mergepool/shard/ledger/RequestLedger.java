@@ -258,7 +258,8 @@ public final class RequestLedger {
                 }
                 throw new MergepoolException(
                         ErrorCode.INVALID_ARGUMENT,
-                        "batch_number=%d is below %d, the producer's last before the upgrade: continue above it or use a new producer_id"
+                        ("batch_number=%d is below %d, the producer's last before the upgrade. Release 0.1.0 stored no contents, so this may be a repeat, which must not be sent again."
+                                        + " For a new request, continue above that number or use a new producer_id")
                                 .formatted(request.getBatchNumber(), last.getBatchNumber()));
             }
         }
