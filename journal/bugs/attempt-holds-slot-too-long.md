@@ -22,7 +22,24 @@ A tenant's oldest running merge is exempt, which keeps the guarantee of progress
 
 **Cost:** An aborted merge repeats its work since the last stored checkpoint.
 
-**Remains:** A tenant with a single slot keeps it for a whole sort or upload. That delays others only when its share is below one slot.
-`AbortTest.assignsOnlySlotToWaitingTenant` is an expected failure.
-
 **Test:** `AbortTest`, `AttemptTest.reportsStoredCheckpointOfAbortedMergeWithoutFailure` and `ExecutorWorkerTest.abortsMergeAtEndOfDrainOrOnRequest`.
+
+## Shares below one slot
+
+**Cause:** With more tenants than slots, every merge is its tenant's oldest, and no share has a floor. So nothing was aborted, and a tenant waited for a whole sort or upload.
+
+**Fix:** Such a tenant counts as lacking one slot, and the only merge of a tenant whose share is below one slot may be aborted. A job that was aborted before is exempt, so that it ends, but only in half of the slots, so that the others still change tenants.
+It causes no abort itself, because it has shown that a short turn is of no use to it. The scheduler has no say over data, and an abort is the same event as before.
+
+| Not built | Outcome |
+|---|---|
+| Exempt every job after its first abort | Soon every slot holds such a job, and the bug is back |
+| Let an aborted job cause aborts too | With only long merges, half of the pool repeats sorts for as long as tenants outnumber slots |
+| Suspend the merge in memory | Its slot's 512 MiB are what the waiting job needs |
+
+**Cost:** While tenants outnumber slots, a merge that needs over 13 s for a checkpoint may lose an attempt. `completesLongMergesOfMoreTenantsThanSlots` limits that to two thirds of the time of merges of 60 s (simulated).
+
+**Remains:** No order of aborts gives both a slot within 30 s and a longer uninterrupted one. So a tenant with a share below one slot still waits for a merge's checkpoint in a pool of one slot if that merge was aborted before, and in any pool if its own job was.
+`AbortTest.assignsOnlySlotToWaitingTenantTwice` is an expected failure.
+
+**Test:** `AbortTest.assignsOnlySlotToWaitingTenant`, which was an expected failure, and `assignsSlotRepeatedlyWhileEachHoldsOnlyMergeOfATenant`.

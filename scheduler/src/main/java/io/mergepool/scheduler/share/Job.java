@@ -34,6 +34,9 @@ public final class Job {
     /** An executor has found that the job is not short, whatever its owner's descriptors say. */
     boolean needsSlot;
 
+    /** An attempt of the job was aborted, so it needs a slot for longer than a preemption leaves it. */
+    boolean wasAborted;
+
     /** The executors on which the job has failed, or that could not reach its owner or store. The next assignment prefers any other. */
     public Set<String> avoidedExecutorNames;
 

@@ -247,6 +247,7 @@ public final class JobRegistry {
     /** The assignment has another queue than its job if the group's label has changed since it began. */
     private static void attachAssignment(Job job, SlotAssignment assignment) {
         job.assignment = assignment;
+        assignment.followsAbort = job.wasAborted;
         if (assignment.queue != job.queue) {
             if (assignment.queue.removeAssignment(assignment)) {
                 job.queue.addAssignment(assignment);
@@ -429,6 +430,7 @@ public final class JobRegistry {
             return null;
         }
         job.assignment = null;
+        job.wasAborted |= assignment.isAborted;
         return job;
     }
 

@@ -7,11 +7,13 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -47,6 +49,9 @@ public final class PreemptionRound {
     private static final Comparator<SlotAssignment> VICTIM_ORDER = Comparator.comparingDouble(
                     (SlotAssignment assignment) -> assignment.descriptor.getUrgency())
             .thenComparingLong(assignment -> -assignment.startedAtNanos);
+
+    private static final Comparator<SlotAssignment> START_ORDER =
+            Comparator.comparingLong(assignment -> assignment.startedAtNanos);
 
     private final Collection<Tenant> tenants;
     private final FairShare fairShare;
@@ -123,17 +128,53 @@ public final class PreemptionRound {
                 fairShare.getShareFloor(tenant) - (long) tenant.getHeldSlots(), 0, tenant.countQueuedJobs(filter));
     }
 
-    /** A long sort or a slow transfer can precede a victim's checkpoint, and a tenant below its floor must not wait for that. */
-    private void abortOverdueVictims() {
-        long missingSlotCount = 0;
+    /** Returns the slots that {@code tenant} has lacked for the abort delay. A share below one slot counts as one. */
+    private int countOverdueSlots(Tenant tenant) {
+        if (!tenant.canStartJob(filter)) {
+            return 0;
+        }
+        if (fairShare.getShareFloor(tenant) > 0) {
+            return nowNanos - tenant.floorMetAtNanos >= ABORT_DELAY_NANOS ? countMissingSlots(tenant) : 0;
+        }
+        // Two tenants whose merges outlast the delay would otherwise abort each other's in turn.
+        return nowNanos - tenant.shareMetAtNanos >= ABORT_DELAY_NANOS && !tenant.getNextJob(filter).wasAborted ? 1 : 0;
+    }
+
+    /**
+     * Returns the merges that always reach their checkpoints, so that repeated aborts cannot prevent all progress: each tenant's oldest.
+     * The only merge of a tenant whose share is below one slot needs an earlier abort for that, and at most half of the slots hold such.
+     */
+    private Set<SlotAssignment> selectExemptAssignments() {
+        Set<SlotAssignment> exemptAssignments = new HashSet<>();
+        List<SlotAssignment> repeatedAssignments = new ArrayList<>();
+        int slotCount = 0;
         for (Tenant tenant : tenants) {
-            if (nowNanos - tenant.floorMetAtNanos >= ABORT_DELAY_NANOS && tenant.canStartJob(filter)) {
-                missingSlotCount += countMissingSlots(tenant);
+            List<SlotAssignment> assignments =
+                    streamWholeSlots(tenant.queues).sorted(START_ORDER).toList();
+            slotCount += assignments.size();
+            if (assignments.size() == 1 && fairShare.getShareFloor(tenant) == 0) {
+                assignments.stream()
+                        .filter(assignment -> assignment.followsAbort)
+                        .forEach(repeatedAssignments::add);
+            } else if (!assignments.isEmpty()) {
+                exemptAssignments.add(assignments.getFirst());
             }
         }
+        repeatedAssignments.stream()
+                .sorted(START_ORDER)
+                .limit(Math.ceilDiv(slotCount, 2))
+                .forEach(exemptAssignments::add);
+        return exemptAssignments;
+    }
+
+    /** A long sort or a slow transfer can precede a victim's checkpoint, and a tenant below its share must not wait for that. */
+    private void abortOverdueVictims() {
+        long missingSlotCount =
+                tenants.stream().mapToLong(this::countOverdueSlots).sum();
         if (missingSlotCount == 0) {
             return;
         }
+        Set<SlotAssignment> exemptAssignments = selectExemptAssignments();
         List<SlotAssignment> candidates = new ArrayList<>();
         for (Tenant tenant : tenants) {
             long stoppingCount = streamWholeSlots(tenant.queues)
@@ -142,14 +183,11 @@ public final class PreemptionRound {
                     .count();
             missingSlotCount -= stoppingCount;
             long excessCount = (long) tenant.getHeldSlots() - fairShare.getShareFloor(tenant) - stoppingCount;
-            // A tenant's oldest merge always reaches its checkpoint, so that repeated aborts cannot prevent all
-            // progress.
             streamWholeSlots(tenant.queues)
-                    .sorted(Comparator.comparingLong(assignment -> assignment.startedAtNanos))
-                    .skip(1)
                     .filter(assignment -> assignment.isPreempted
                             && !assignment.isAborted
-                            && nowNanos - assignment.preemptedAtNanos >= ABORT_DELAY_NANOS)
+                            && nowNanos - assignment.preemptedAtNanos >= ABORT_DELAY_NANOS
+                            && !exemptAssignments.contains(assignment))
                     .sorted(VICTIM_ORDER)
                     .limit(Math.max(0, excessCount))
                     .forEach(candidates::add);

@@ -25,6 +25,9 @@ public final class SlotAssignment {
     /** It was preempted, and has been told to stop without a checkpoint. */
     public boolean isAborted;
 
+    /** An earlier assignment of its job was aborted. */
+    boolean followsAbort;
+
     SlotAssignment(
             long id,
             ExecutorSession executor,
