@@ -25,6 +25,15 @@ depend on the table's size, because each drop causes a rewrite of the files that
 
 ## Slow preparations
 
-**Open.** Each drop restarts the preparation of an install, which downloads the outputs. One that takes longer than both the pause and the interval of the drops never ends.
+**Open.** Each drop restarts the preparation of an install. One that takes longer than both the pause and the interval of the drops never ends. By reading, the download is not repeated, because the block cache keeps a closed file for ten minutes.
+What repeats is the check of the cached outputs and the carry-over of visibility.
+
+None of these was built:
+
+| Option | Why not |
+|---|---|
+| Keep the outputs open between preparations | It saves nothing unless the cache is full |
+| Carry a prepared install across the drop | A drop replaces every input's bitmap, file number and change log, and may remove inputs. A mistake in that mapping revives or hides rows |
+| Delay the drop, at the leader or at the owner, until the preparation ends | The drop, or every query behind it, would take longer for a larger merge |
 
 **Test:** `RepeatedDropTest.installsMergeWhosePreparationIsLongerThanDropInterval`, an expected failure. With a longer interval, `installsMergeWhosePreparationFitsBetweenDrops` passes.
