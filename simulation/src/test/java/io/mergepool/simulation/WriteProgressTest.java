@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.simulation.WriteLoops.Kind;
 import io.mergepool.testsupport.DetectsRemoval;
-import io.mergepool.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -77,8 +76,12 @@ class WriteProgressTest {
     }
 
     @Test
-    @ExpectedFailure("A priority outlasts a wait for the pool by at most a minute")
     void bulkStatementCommitsIfPoolDelayExceedsOneMinute() {
         awaitBulkStatementsBesidePointStatements(Duration.ofSeconds(65));
+    }
+
+    @Test
+    void bulkStatementCommitsIfPoolDelayIsJustBelowQueryTimeout() {
+        awaitBulkStatementsBesidePointStatements(Duration.ofSeconds(280));
     }
 }

@@ -149,6 +149,42 @@ class WriteQueueTest extends BulkScenario {
         assertThat(readRows()).isEqualTo(script.expectedRows);
     }
 
+    /** Its first sort waits 100 s for the pool, and is refused for a small statement. The pool does not start the second one. */
+    private void awaitSecondSortOfBulkStatement(SimulatedNode sender) {
+        var _ = createStatement(sender, 1).setUsesBulkCommit(true).executeStatement(Duration.ZERO);
+        simulator.advanceTime(Duration.ofSeconds(100));
+        long firstBeginSlot = script.getManifest().getBulk().getBeginSlot();
+        simulator.waitForResult(createStatement(2).executeStatement(Duration.ZERO));
+        beginBulkJob().uploadOutputs().reportResult();
+        script.waitUntil(() -> script.getManifest().getBulk().getBeginSlot() > firstBeginSlot);
+    }
+
+    @Test
+    void priorityOfBulkStatementEndsAfterTwiceItsEarlierWait() {
+        awaitSecondSortOfBulkStatement(script.owner);
+
+        CompletableFuture<?> call = createStatement(3).executeStatement(Duration.ZERO);
+        simulator.advanceTime(Duration.ofSeconds(190));
+        assertThat(call).isNotDone();
+        simulator.advanceTime(Duration.ofSeconds(20));
+
+        assertThat(call).isCompleted();
+    }
+
+    @DetectsRemoval(SafetyRule.PRIORITY_OF_SILENT_SENDER_ENDS)
+    void priorityOfBulkStatementEndsWhenItsCoordinatorIsCutOff() {
+        SimulatedNode sender = script.startNode("sender");
+        awaitSecondSortOfBulkStatement(sender);
+        CompletableFuture<?> call = createStatement(3).executeStatement(Duration.ZERO);
+        simulator.advanceTime(Duration.ofSeconds(20));
+        assertThat(call).isNotDone();
+
+        isolateNode(sender);
+        simulator.advanceTime(Duration.ofSeconds(12));
+
+        assertThat(call).isCompleted();
+    }
+
     @DetectsRemoval(SafetyRule.WAIT_FOR_BULK_COMMIT_DELAYS_NO_STATEMENT)
     void statementWaitsForNoBulkCommitWhilePoolIsDown() {
         script.createTable();

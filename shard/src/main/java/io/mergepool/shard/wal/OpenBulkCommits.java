@@ -44,8 +44,8 @@ final class OpenBulkCommits {
         }
     }
 
-    /** A begin record that its coordinator has not renewed for this long gives way to another one. */
-    private static final Duration COORDINATOR_TIMEOUT = Duration.ofSeconds(10);
+    /** A begin record that its coordinator has not renewed for this long gives way to another one, and loses its priority. */
+    static final Duration COORDINATOR_TIMEOUT = Duration.ofSeconds(10);
 
     private final LeaderTerm term;
     private final Map<ShardId, StreamShard> shards;
@@ -119,8 +119,7 @@ final class OpenBulkCommits {
             case PROGRESSING_BEGIN_SLOT ->
                 findBegin(commit, step.getProgressingBeginSlot()).ifPresent(this::recordProgress);
             case RENEWED_BEGIN_SLOT ->
-                findBegin(commit, step.getRenewedBeginSlot())
-                        .ifPresent(begin -> begin.renewalNanos = term.loop.getNanoTime());
+                findBegin(commit, step.getRenewedBeginSlot()).ifPresent(this::recordRenewal);
             case KIND_NOT_SET -> {}
         }
         return step.hasProgressingBeginSlot() || step.hasRenewedBeginSlot();
@@ -136,6 +135,11 @@ final class OpenBulkCommits {
     private void abandonBegin(Begin begin) {
         removeBegin(begin);
         priorities.removeRequest(begin.position.key);
+    }
+
+    private void recordRenewal(Begin begin) {
+        begin.renewalNanos = term.loop.getNanoTime();
+        priorities.recordBulkRenewal(begin.position);
     }
 
     private void recordProgress(Begin begin) {

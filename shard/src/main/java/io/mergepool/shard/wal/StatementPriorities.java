@@ -105,9 +105,6 @@ final class StatementPriorities {
     /** A longer priority ends this long after its sender's last renewal. */
     static final Duration SENDER_TIMEOUT = Duration.ofSeconds(4);
 
-    /** Twice the time within which the pool gives a tenant its share. */
-    private static final Duration MAX_PRIORITY_WITHOUT_PROGRESS = Duration.ofMinutes(1);
-
     private final LeaderTerm term;
     private final long maxBytes;
     private final List<Consumer<WaitCondition>> changeListeners = new ArrayList<>();
@@ -332,31 +329,43 @@ final class StatementPriorities {
     void recordEvaluation(PendingCommit commit) {
         Priority priority = findPriority(commit);
         if (priority != null) {
-            delayExpiry(
-                    priority,
-                    Math.min(
-                            priority.evaluationEndNanos - term.loop.getNanoTime(),
-                            SafetyRule.PRIORITY_OF_SILENT_SENDER_ENDS.isEnforced()
-                                    ? SENDER_TIMEOUT.toNanos()
-                                    : Long.MAX_VALUE));
+            recordRenewal(priority, SENDER_TIMEOUT);
         }
     }
 
+    private void recordRenewal(Priority priority, Duration senderTimeout) {
+        delayExpiry(
+                priority,
+                Math.min(
+                        priority.evaluationEndNanos - term.loop.getNanoTime(),
+                        SafetyRule.PRIORITY_OF_SILENT_SENDER_ENDS.isEnforced()
+                                ? senderTimeout.toNanos()
+                                : Long.MAX_VALUE));
+    }
+
     /**
-     * Sets the expiry of the priority, if any, of a request whose begin record is logged. Blind writes no longer conflict with it. The
-     * priority outlasts a wait for the pool only if such a wait has already cost the request a conflict.
+     * Extends the priority, if any, of a request whose begin record is logged. Blind writes no longer conflict with it. The priority
+     * outlasts a wait for the pool only if such a wait has already cost the request a conflict, and while its coordinator renews it.
      */
     void recordBulkProgress(Position position) {
         Priority priority = prioritiesById.get(position.key);
         if (priority != null) {
             endBlindWriteDelay(priority);
-            priority.expiryNanos = term.loop.getNanoTime()
-                    + Math.clamp(
-                            SafetyRule.BULK_PRIORITY_COVERS_EARLIER_STALL.isEnforced()
-                                    ? 2 * position.bulkStall.toNanos()
-                                    : 0,
-                            BulkCommit.PRIORITY_WITHOUT_PROGRESS.toNanos(),
-                            MAX_PRIORITY_WITHOUT_PROGRESS.toNanos());
+            long nowNanos = term.loop.getNanoTime();
+            priority.expiryNanos = nowNanos + BulkCommit.PRIORITY_WITHOUT_PROGRESS.toNanos();
+            priority.evaluationEndNanos = nowNanos
+                    + (SafetyRule.BULK_PRIORITY_COVERS_EARLIER_STALL.isEnforced()
+                            ? 2 * position.bulkStall.toNanos()
+                            : 0);
+            recordBulkRenewal(position);
+        }
+    }
+
+    /** Records that the coordinator of the begin record at {@code position} is still waiting to commit it. */
+    void recordBulkRenewal(Position position) {
+        Priority priority = prioritiesById.get(position.key);
+        if (priority != null) {
+            recordRenewal(priority, OpenBulkCommits.COORDINATOR_TIMEOUT);
         }
     }
 
