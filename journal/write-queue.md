@@ -17,7 +17,8 @@ A position is only an order, so it can be kept without a deadline, for 4,096 req
 | | **Wait for it, and delay no statement meanwhile** | Chosen. It loses at most one turn, and a dead pool stops no small statement |
 | A large statement waits for a busy pool | Its priority covers every wait | Small statements would wait for a dead pool |
 | | Compare its keys with theirs after the sort | The leader lacks the keys, and a read of a shard conflicts anyway |
-| | **Twice the longest stall of the attempt that was refused, at most a minute** | Chosen. Only a pool that has finished a sort can raise it |
+| | Twice the longest stall of the attempt that was refused, at most a minute | Built first. Longer waits [starved the statement](bugs/small-statements-starve-large-statement.md) |
+| | **The same without that limit, while the coordinator renews it** | Chosen. Only a pool that has finished a sort can raise it |
 | The deadline and cancellation of a queued record | Timers and a withdrawal for each cause | Each missed cause is a hang |
 | | **Return it every second** | Chosen. The sender already checks everything before a repeat |
 
@@ -45,6 +46,14 @@ The leader often cannot compare a transaction's keys: it has over 524,288 rows o
 
 A feed that adds rows to the deleted day therefore refuses every attempt. ac3e4872 let a result gain rows, or differ in another table, if the leader confirmed that no statement had conflicted
 since the first read. That [lost a feed's writes](bugs/revalidated-transaction-overwrites-feed.md), and was reverted.
+
+A safe rule must prove that no blind write has touched the transaction's keys since its first read. None of these does so in all cases, and none was built:
+
+| Proof | Obstacle |
+|---|---|
+| A Bloom filter of its keys, for the leader's history | At 1% false positives, 500 other keys of a feed give a match in 99% of the commits |
+| The leader returns the feed's key hashes, and the coordinator compares its staged rows | The history keeps 16 MiB of upserts, and a further comparison must cover the writes during each one |
+| After a crash, the new leader reads the slots since the first position | They may be trimmed, and hold no read sets, so write skew would go unnoticed |
 
 ## What failed
 
@@ -78,5 +87,5 @@ In one run each, with ac3e4872, that transaction also committed at its first att
 
 - A transaction whose statements exceed an eighth of its memory limit fails at any conflict that the leader cannot rule out. So does one whose results a feed has changed, even by new keys.
 - Without key hashes, a write of one of its keys that changes nothing that its statements read is no conflict. It counts as written before the transaction.
-- A large statement still starves beside small ones if the pool makes it wait over a minute each time.
+- A `LIMIT` may [select other ties](bugs/tied-order-fails-transaction.md) in the second evaluation, which is a conflict.
 - A new leader has an empty queue.

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A transaction fails only for a common key, or if its statements would now read other rows. */
@@ -128,6 +129,70 @@ final class TransactionConflictTest {
         connection.commit();
 
         assertThat(client.queryRows("SELECT * FROM totals")).containsExactly(List.of(1L, 30L));
+    }
+
+    /** The order of the subquery decides that of the ties. */
+    @ParameterizedTest
+    @ValueSource(strings = {"amount > 0", "amount > 0 LIMIT 5", "amount / 100 DESC, id / 100"})
+    void commitsAlthoughTiesOfItsOrderByHaveAnotherOrder(String order) throws SQLException {
+        client.execute("CREATE TABLE copies (id BIGINT PRIMARY KEY, amount BIGINT)");
+        executeInTransaction(
+                "INSERT INTO copies SELECT id, amount FROM (SELECT * FROM items ORDER BY day, id LIMIT 5) i ORDER BY "
+                        + order);
+        client.execute("UPDATE items SET day = 0 WHERE id = 3");
+
+        assertThatCode(connection::commit).doesNotThrowAnyException();
+
+        assertThat(client.queryRows("SELECT * FROM copies ORDER BY id"))
+                .containsExactly(List.of(1L, 10L), List.of(2L, 20L), List.of(3L, 30L));
+    }
+
+    @Test
+    @ExpectedFailure("A LIMIT may select other ties in each evaluation")
+    void commitsAlthoughItsLimitWouldNowSelectAnotherTie() throws SQLException {
+        client.execute("CREATE TABLE copies (id BIGINT PRIMARY KEY, amount BIGINT)");
+        executeInTransaction(
+                "INSERT INTO copies SELECT id, amount FROM (SELECT * FROM items ORDER BY day, id LIMIT 5) i ORDER BY amount > 0 LIMIT 1");
+        client.execute("UPDATE items SET day = 0 WHERE id = 3");
+
+        assertThatCode(connection::commit).doesNotThrowAnyException();
+    }
+
+    /** Each statement writes several rows with one key. The same rows would now have another order, and so another one would apply. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT 1, amount FROM items ORDER BY day",
+                "SELECT 1, amount FROM items ORDER BY -day DESC, id LIMIT 3",
+                "SELECT 1, amount FROM items ORDER BY CAST(day AS VARCHAR) LIMIT 1 OFFSET 2",
+                "SELECT 1, amount FROM (SELECT * FROM items ORDER BY day LIMIT 3) i WHERE amount > 10",
+                "VALUES (1, (SELECT max(amount) FROM items WHERE day = 1 AND id > 1)), (1, (SELECT max(amount) FROM items WHERE day = 2))"
+            })
+    void failsIfAnotherRowOfItsKeyWouldNowBeLast(String query) throws SQLException {
+        client.execute("CREATE TABLE totals (id BIGINT PRIMARY KEY, total BIGINT)");
+        executeInTransaction("INSERT INTO totals " + query);
+        client.execute("UPDATE items SET day = 3 - day WHERE id > 1");
+
+        assertSerializationFailure();
+
+        assertThat(client.queryRows("SELECT * FROM totals")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "-id, 10",
+        "CAST(id AS VARCHAR), 30",
+        "amount DESC LIMIT 2, 20",
+        "'day * 0.5, -amount LIMIT 1 OFFSET 1', 10"
+    })
+    void storesLastRowOfItsOrderBy(String order, long expectedTotal) throws SQLException {
+        client.execute("CREATE TABLE totals (id BIGINT PRIMARY KEY, total BIGINT)");
+        executeInTransaction("INSERT INTO totals SELECT 1, amount FROM items ORDER BY " + order);
+        client.execute("UPDATE items SET day = 3 WHERE id = 3");
+
+        connection.commit();
+
+        assertThat(client.queryRows("SELECT * FROM totals")).containsExactly(List.of(1L, expectedTotal));
     }
 
     private void insertRowsWithoutKeyHashes() throws SQLException {

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -161,13 +162,30 @@ final class ChangeEvaluator {
     }
 
     private void readRows(PlanNode plan, Consumer<RowBatch> consumer) {
+        RowDigest rowDigest = digest;
+        if (rowDigest == null || plan instanceof PlanNode.Values) {
+            executePlan(plan, consumer);
+            return;
+        }
+        Optional<SortKeyPlan> sortKeyPlan = SortKeyPlan.addSortKeys(plan);
+        boolean isOrdered = sortKeyPlan.isEmpty() && isSorted(plan);
+        int columnCount = plan.getColumnTypes().size();
+        rowDigest.startQuery();
+        executePlan(sortKeyPlan.map(SortKeyPlan::plan).orElse(plan), rows -> {
+            rowDigest.addRows(rows, isOrdered);
+            consumer.accept(
+                    rows.columns().size() <= columnCount
+                            ? rows
+                            : new RowBatch(
+                                    rows.rowCount(), List.copyOf(rows.columns().subList(0, columnCount)), null));
+        });
+    }
+
+    private void executePlan(PlanNode plan, Consumer<RowBatch> consumer) {
         try (BatchIterator batches = plan instanceof PlanNode.Values values
                 ? Batches.fromRows(values.rows().iterator(), values.types())
                 : session.executeQuery(plan, statement, reads)) {
             for (RowBatch rows = batches.readBatch(); rows != null; rows = batches.readBatch()) {
-                if (digest != null && !(plan instanceof PlanNode.Values)) {
-                    digest.addRows(rows, isSorted(plan));
-                }
                 consumer.accept(rows);
             }
         }

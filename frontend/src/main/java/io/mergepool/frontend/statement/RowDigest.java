@@ -10,6 +10,11 @@ import io.mergepool.format.vector.LongVector;
 final class RowDigest {
     private long hash;
 
+    /** Makes the result depend on which query has returned a row, because those of a later one replace those of an earlier one. */
+    void startQuery() {
+        hash = Keys.computeHash(hash + 1);
+    }
+
     /** @param isOrdered whether the result depends on the order of the rows */
     void addRows(RowBatch rows, boolean isOrdered) {
         long[] rowHashes = new long[rows.rowCount()];
