@@ -41,8 +41,8 @@ Seen once or read, and not reproduced.
 - In two runs, an executor or a node stopped gracefully without a signal from its script. The node's exit code was that of SIGHUP.
 - Seed 559 at da4b575e made no progress. Later traces differ.
 - Cold bursts of 3,600 to 5,000 writers on the nodes' CPUs caused two needless leader changes, and stalled a quiet tenant for 7 to 11 s.
-- After a leader's kill, an `INSERT ... SELECT ... ORDER BY` with ties got 40001 without a conflict, probably because its digest depends on their order.
-- Once one node leads several streams, they move together at each failover, and are never spread again.
+- After a leader's kill, an `INSERT ... SELECT ... ORDER BY` with ties got 40001 without a conflict. [Fixed](bugs/tied-order-fails-transaction.md) since.
+- Once one node leads several streams, they move together at each failover, and are never spread again. A failover [now spreads them](bugs/streams-share-one-leader.md).
 - After a partition drop on a full store and a takeover, a query at an earlier position might miss the removed files.
 - A nested query of 4.6 KB on tables of 7 rows had a plan of 12,855 lines, and took 16 s on busy CPUs.
 - `substring(s FROM '7')` takes the text as a position, where PostgreSQL takes a pattern. An untyped NULL parameter beside intervals is refused.

@@ -8,14 +8,12 @@ import io.mergepool.shard.wal.GroupLog;
 /** Selects the log stream that orders a tenant's commits. */
 public final class HomeStreams {
     /** Fewer streams would save requests, but a leader carries all writes of its stream and answers a call for each read. */
-    private static final int NODES_PER_STREAM = 8;
-
     private HomeStreams() {}
 
     /** Gives each tenant without a home stream the one with the fewest tenants, of one stream for every eight members. */
     public static void assignHomeStreams(GroupCatalog.Builder catalog) {
-        int streamCount =
-                Math.clamp(Math.ceilDiv(catalog.getMembersCount(), NODES_PER_STREAM), 1, GroupLog.MAX_STREAM_COUNT);
+        int streamCount = Math.clamp(
+                Math.ceilDiv(catalog.getMembersCount(), GroupLog.NODES_PER_STREAM), 1, GroupLog.MAX_STREAM_COUNT);
         int[] tenantCounts = new int[streamCount];
         for (CatalogTenant tenant : catalog.getTenantsList()) {
             if (tenant.hasHomeStreamIndex() && tenant.getHomeStreamIndex() < streamCount) {

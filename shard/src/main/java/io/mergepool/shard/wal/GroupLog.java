@@ -35,6 +35,7 @@ import java.util.stream.IntStream;
 /** A node's part in its group's log streams, as a writer, a follower and a leader; see docs/internals/commit-log.md. */
 public final class GroupLog implements TenantCatalogs {
     public static final int MAX_STREAM_COUNT = 16;
+    public static final int NODES_PER_STREAM = 8;
 
     private static final int FIRST_VERSION_WITH_CATALOGS = 4;
 

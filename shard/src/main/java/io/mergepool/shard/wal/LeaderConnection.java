@@ -58,6 +58,7 @@ final class LeaderConnection {
     private final String prefix;
     private final Consumer<Throwable> damageHandler;
     private final AssemblerRouter assemblers;
+    private final ClaimDeferral claimDeferral;
     private final AtomicLong lastCallNumber = new AtomicLong();
     private volatile Target target = createTarget(StreamRecord.getDefaultInstance());
     private volatile boolean hasResponse;
@@ -78,6 +79,7 @@ final class LeaderConnection {
         this.localLeaders = localLeaders;
         this.streamIndex = streamIndex;
         this.assemblers = new AssemblerRouter(context);
+        this.claimDeferral = new ClaimDeferral(context, localLeaders, streamIndex);
         this.silenceCheck = new LeaderSilenceCheck(context, streamIndex);
         this.prefix = BucketLayout.getStreamPrefix(context.configuration.groupName(), streamIndex);
     }
@@ -235,6 +237,7 @@ final class LeaderConnection {
                     return mayLead
                                     && (hasTimedOut
                                             || stream.record().getLeaderId().isEmpty())
+                                    && !claimDeferral.tryDeferClaim(stream.record())
                             ? localLeaders.claimStream(streamIndex, stream)
                             : CompletableFuture.completedFuture(stream.record());
                 });

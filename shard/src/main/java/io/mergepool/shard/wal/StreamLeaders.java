@@ -27,6 +27,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** The streams that this node leads, or assembles slots for. Thread-safe: it moves each call to the leader loop. */
 final class StreamLeaders {
@@ -47,6 +48,9 @@ final class StreamLeaders {
     private final IntConsumer localDemandListener;
 
     private final Map<Integer, StreamLeader> leadersByStream = new ConcurrentSkipListMap<>();
+    /** The streams whose claim may not have reached the leader loop. */
+    private final Set<Integer> claimedStreamIndexes = ConcurrentHashMap.newKeySet();
+
     private final Map<String, OutboundRecords> windowsByLeaderId = new ConcurrentHashMap<>();
     private boolean isStopping;
     private boolean isIsolated;
@@ -156,7 +160,25 @@ final class StreamLeaders {
         return claimStream(streamIndex, observed, Duration.ZERO, Optional.empty());
     }
 
-    /** Replaces the sender of {@code request}, a LeaderHandover. Call it on the host's event loop. */
+    /** Returns whether this node leads or claims another stream, in a group that is large enough for several. */
+    boolean prefersOtherLeader(int streamIndex) {
+        return members.get().size() > GroupLog.NODES_PER_STREAM
+                && Stream.concat(claimedStreamIndexes.stream(), leadersByStream.keySet().stream())
+                        .anyMatch(index -> index != streamIndex);
+    }
+
+    /** Asks the next peer to claim a stream that has had no term. */
+    void requestFirstClaim(int streamIndex) {
+        uploadProbes.selectPeer().ifPresent(peer -> {
+            var _ = uploadProbes.callPeer(
+                    peer,
+                    LogRequest.newBuilder()
+                            .setStreamIndex(streamIndex)
+                            .setLeaderHandover(LeaderHandover.getDefaultInstance()));
+        });
+    }
+
+    /** Replaces the sender of {@code request}, a LeaderHandover, or starts the stream if its term is 0. Call it on the host's event loop. */
     CompletableFuture<LogResponse> acceptHandover(LogRequest request) {
         LeaderHandover handover = request.getLeaderHandover();
         int streamIndex = request.getStreamIndex();
@@ -164,6 +186,7 @@ final class StreamLeaders {
                         host.store, BucketLayout.getStreamPrefix(host.configuration.groupName(), streamIndex))
                 .thenCompose(stream -> stream.record().getTerm() == handover.getTerm()
                                 && stream.record().getLeaderId().equals(handover.getLeaderId())
+                                && (handover.getTerm() > 0 || !prefersOtherLeader(streamIndex))
                         ? claimStream(
                                 streamIndex,
                                 stream,
@@ -183,8 +206,10 @@ final class StreamLeaders {
             StoredStream observed,
             Duration handoverTimeout,
             Optional<AccessHistory> previousAccesses) {
+        claimedStreamIndexes.add(streamIndex);
         return callOnLoop(loop, result -> {
             if (isStopping || isIsolated) {
+                claimedStreamIndexes.remove(streamIndex);
                 result.complete(observed.record());
                 return;
             }
@@ -194,6 +219,7 @@ final class StreamLeaders {
             StreamLeader leader = new StreamLeader(
                     term, witness, members, () -> localDemandListener.accept(streamIndex), previousAccesses);
             leadersByStream.put(streamIndex, leader);
+            claimedStreamIndexes.remove(streamIndex);
             var _ = term.termination.thenRun(() -> {
                 leadersByStream.remove(streamIndex, leader);
                 memory.updateWindows();
