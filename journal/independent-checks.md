@@ -47,6 +47,7 @@ Seen once or read, and not reproduced.
 - A nested query of 4.6 KB on tables of 7 rows had a plan of 12,855 lines, and took 16 s on busy CPUs.
 - `substring(s FROM '7')` takes the text as a position, where PostgreSQL takes a pattern. An untyped NULL parameter beside intervals is refused.
 - A node that is cut off from the store and its peers, but not from the scheduler, may still have its backlog counted twice.
+- A product with a float parameter keeps only the documented 20 decimals, so `p * ?` with 1e-30 is 0, as in 0.4.0. With the literal `1e-30` it fails. The text `'-0.0'` loses its sign in a cast and in `COPY`.
 - Seed 1258 at 68f4a6a6 found the stream's record absent. Two bugs of the record's copy were fixed afterwards, but later traces differ.
 
 ## Earlier reproductions
