@@ -1,5 +1,6 @@
 package io.mergepool.shard.gc;
 
+import com.google.common.collect.Lists;
 import io.mergepool.protocol.LeaseRecord;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.protocol.WalSection;
@@ -33,6 +34,8 @@ public final class GroupCollector {
     private static final Logger LOGGER = LoggerFactory.getLogger(GroupCollector.class);
     /** A listing costs as much as a PUT, so only one pass in this many looks for markers while none is known. */
     private static final int PASSES_PER_IDLE_LISTING = 5;
+    /** A node that starts finds the markers of a whole sweep interval, whose requests would delay those of claims and of the catalog. */
+    private static final int MAX_CONCURRENT_MARKER_COUNT = 8;
 
     private final HostContext context;
     private final GroupLeases membership;
@@ -151,8 +154,16 @@ public final class GroupCollector {
             Set<String> keySet = Set.copyOf(keys);
             gatesByMarker.keySet().retainAll(keySet);
             fileDeletionNanosByMarker.keySet().retainAll(keySet);
-            return HostContext.combineFutures(
-                    keys.stream().map(this::collectDroppedShard).toList());
+            List<CompletableFuture<Void>> batches = new ArrayList<>();
+            CompletableFuture<Void> batch = CompletableFuture.completedFuture(null);
+            for (List<String> batchKeys : Lists.partition(keys, MAX_CONCURRENT_MARKER_COUNT)) {
+                batch = batch.exceptionally(_ -> null)
+                        .thenCompose(_ -> HostContext.combineFutures(batchKeys.stream()
+                                .map(this::collectDroppedShard)
+                                .toList()));
+                batches.add(batch);
+            }
+            return HostContext.combineFutures(batches);
         });
     }
 

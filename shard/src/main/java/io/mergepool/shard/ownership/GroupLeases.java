@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,6 +58,8 @@ public final class GroupLeases {
     private final Map<String, LeaseRecord> revokedLeases = new ConcurrentSkipListMap<>();
     private volatile List<NodeMember> liveNodes = List.of();
     private long pollCount;
+    private @Nullable CompletableFuture<Set<ShardId>> nextDrainingRead;
+    private boolean isReadingDrainingShards;
 
     GroupLeases(HostContext context, Lease ownLease) {
         this.ownLease = ownLease;
@@ -137,8 +140,36 @@ public final class GroupLeases {
                 });
     }
 
-    /** Returns the shards that some unrevoked lease lists as draining, from reads that start now. */
+    /**
+     * Returns the shards that some unrevoked lease lists as draining, from reads that start after this call. Thousands of shards may ask
+     * at once, so the calls during one read of the leases share the next.
+     */
     public CompletableFuture<Set<ShardId>> readDrainingShards() {
+        CompletableFuture<Set<ShardId>> result = nextDrainingRead;
+        if (result == null) {
+            result = new CompletableFuture<>();
+            nextDrainingRead = result;
+            startNextDrainingRead();
+        }
+        return result;
+    }
+
+    private void startNextDrainingRead() {
+        CompletableFuture<Set<ShardId>> result = nextDrainingRead;
+        if (result == null || isReadingDrainingShards) {
+            return;
+        }
+        nextDrainingRead = null;
+        isReadingDrainingShards = true;
+        CompletableFuture<Set<ShardId>> read = listDrainingShards();
+        HostContext.forwardOutcome(read, result);
+        context.handleResult(read.exceptionally(_ -> null), _ -> {
+            isReadingDrainingShards = false;
+            startNextDrainingRead();
+        });
+    }
+
+    private CompletableFuture<Set<ShardId>> listDrainingShards() {
         return readAllLeases()
                 .thenApply(_ -> unrevokedLeases.values().stream()
                         .flatMap(observation -> observation.lease().getNode().getDrainingShardsList().stream())
