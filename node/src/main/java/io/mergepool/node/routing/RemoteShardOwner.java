@@ -31,8 +31,9 @@ public final class RemoteShardOwner implements ShardOwner {
      * Each kind of request has its own stream, so that no kind queues behind another.
      *
      * @param logOperation empty for shard operations
+     * @param isLarge whether the requests take several round trips each
      */
-    private record StreamId(ManagedChannel channel, Optional<LogRequest.OperationCase> logOperation) {}
+    private record StreamId(ManagedChannel channel, Optional<LogRequest.OperationCase> logOperation, boolean isLarge) {}
 
     private final NettyChannelBuilder builder;
     private final NetworkThreads networkThreads;
@@ -57,8 +58,8 @@ public final class RemoteShardOwner implements ShardOwner {
         this.builder = builder.maxInboundMessageSize(2 * GrpcServers.MAX_MESSAGE_BYTES);
         this.networkThreads = networkThreads;
         this.channel = createChannel(networkThreads.selectThread());
-        this.operationSender = decorator.apply(
-                operations -> getStream(new StreamId(channel, Optional.empty())).sendOperations(operations));
+        this.operationSender = decorator.apply(operations ->
+                getStream(new StreamId(channel, Optional.empty(), false)).sendOperations(operations));
     }
 
     private ManagedChannel createChannel(EventLoop thread) {
@@ -75,7 +76,8 @@ public final class RemoteShardOwner implements ShardOwner {
     }
 
     public CompletableFuture<LogResponse> callLeader(LogRequest request) {
-        return getStream(new StreamId(selectLogChannel(request), Optional.of(request.getOperationCase())))
+        boolean isLarge = request.hasCommit() && request.getSerializedSize() > GrpcServers.FLOW_CONTROL_WINDOW_BYTES;
+        return getStream(new StreamId(selectLogChannel(request), Optional.of(request.getOperationCase()), isLarge))
                 .sendOperations(
                         ShardOperations.newBuilder().setLogRequest(request).build())
                 .thenApply(results -> {

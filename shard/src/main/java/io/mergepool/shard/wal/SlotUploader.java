@@ -30,6 +30,12 @@ final class SlotUploader {
 
     private static final long TRANSFER_BYTES_PER_MILLI = 200_000;
 
+    /**
+     * A larger slot is limited by the bandwidth, which a second PUT would share. It is never duplicated, and hedged only when its
+     * transfer is overdue. See journal/large-records-in-the-log.md.
+     */
+    private static final int MAX_LATENCY_BOUND_BYTES = 4 << 20;
+
     /** Under a higher load, a second PUT of every slot would slow the store down. */
     private static final double MAX_DUPLICATED_PUTS_PER_SECOND = 160;
 
@@ -61,7 +67,7 @@ final class SlotUploader {
      * @param load see {@link SlotBudget#computeLoad}
      */
     CompletableFuture<Boolean> uploadSlot(List<String> keys, byte[] body, double load, TransferClass smallUploadClass) {
-        boolean isDuplicated = shouldDuplicate();
+        boolean isDuplicated = body.length <= MAX_LATENCY_BOUND_BYTES && shouldDuplicate();
         budget.recordSlot(load, isDuplicated ? 2 : 1, Duration.ofNanos((long) (medianNanos / SLOTS_PER_LATENCY)));
         if (retryingStore.isThrottled()) {
             budget.recordThrottling();
@@ -81,7 +87,8 @@ final class SlotUploader {
         hedgeAllowance = Math.min(MAX_HEDGE_BURST_COUNT, hedgeAllowance + MAX_HEDGED_FRACTION);
         Duration hedgeDelay = Comparators.max(
                         Duration.ofNanos((long) (HEDGE_LATENCY_FACTOR * medianNanos)), median.plus(MIN_HEDGE_MARGIN))
-                .plusMillis(upload.body.length / TRANSFER_BYTES_PER_MILLI);
+                .plusMillis(upload.body.length / TRANSFER_BYTES_PER_MILLI)
+                .plus(RetryingStore.computeTransferTimeout(Math.max(0, upload.body.length - MAX_LATENCY_BOUND_BYTES)));
         upload.sendPut();
         if (isDuplicated) {
             upload.sendPut();

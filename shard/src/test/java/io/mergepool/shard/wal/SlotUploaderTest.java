@@ -46,6 +46,22 @@ class SlotUploaderTest {
         assertThat((double) requestCount / storedSlotCount).isBetween(minRequestsPerSlot, maxRequestsPerSlot);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1500, 2", "20000, 4"})
+    void repeatsLargeSlotOnlyWhenItsTransferIsOverdue(int latencyMillis, int expectedRequestCount) {
+        ObjectStore store = createStore(new StoreLatency(latencyMillis, latencyMillis));
+        SlotUploader uploader = new SlotUploader(
+                store,
+                new RetryingStore(store, loop, new SplittableRandom(1)),
+                loop,
+                new SlotBudget(loop::getNanoTime, Duration.ofMillis(4), 30));
+
+        var _ = uploader.uploadSlot(List.of("slot", "copy"), new byte[40_000_000], 0, TransferClass.CRITICAL);
+        loop.advanceTime(Duration.ofSeconds(16));
+
+        assertThat(requestCount).isEqualTo(expectedRequestCount);
+    }
+
     private ObjectStore createStore(StoreLatency latency) {
         ObjectStore objects = new InMemoryObjectStore();
         SplittableRandom random = new SplittableRandom(2);
