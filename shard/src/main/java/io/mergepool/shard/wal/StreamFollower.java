@@ -7,6 +7,9 @@ import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
+import io.mergepool.memory.MemoryManager;
+import io.mergepool.memory.MemoryReservation;
+import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.FetchPosition;
 import io.mergepool.protocol.ForwardedSections;
 import io.mergepool.protocol.LogFetch;
@@ -58,6 +61,7 @@ final class StreamFollower {
     private final FetchOrder fetchOrder = new FetchOrder();
     private final Map<ShardId, ShardLog> shardsById = new HashMap<>();
     private final ForwardedSectionCache forwardedSections;
+    private final SectionPartReceiver sectionParts;
     private final DemandResponder demands;
     /** Whether the next fetch starts even without a shard to fetch for. */
     private boolean isDemandFetchDue;
@@ -85,6 +89,10 @@ final class StreamFollower {
         this.configuration = context.configuration.log();
         this.connection = new LeaderConnection(context, leaders, streamIndex, this::handleDamage);
         this.forwardedSections = new ForwardedSectionCache(context);
+        MemoryReservation partMemory =
+                context.environment.memory().createReservation(MemoryManager.NO_TENANT, MemoryUse.LOG);
+        var _ = context.termination.thenRun(partMemory::close);
+        this.sectionParts = new SectionPartReceiver(partMemory);
         this.catalog = new CatalogReplica(context, connection, catalogListener);
         this.positionReader = new CommitPositionReader(context, connection, catalog);
         this.readConfirmer = new ReadConfirmer(context, connection, catalog);
@@ -110,6 +118,7 @@ final class StreamFollower {
         shardsById.remove(shard.getId(), shard);
         demands.removeShard(shard);
         forwardedSections.removeShard(shard.getId());
+        sectionParts.removeShard(shard.getId());
         shards.remove(shard);
         waitingShards.remove(shard);
         laggingShards.remove(shard);
@@ -230,6 +239,7 @@ final class StreamFollower {
                 .setOwnerAddress(context.configuration.address())
                 .setTickDelayMicros(tickDelayMicros);
         demands.moveAnswers(fetch);
+        sectionParts.addReceivedPart(fetch);
         if (isFull) {
             credit.beginReport();
         }
@@ -272,9 +282,14 @@ final class StreamFollower {
             scheduleFullFetch();
             return;
         }
+        List<FetchPosition> positions = Lists.transform(shardFetches, ShardFetch::position);
         ForwardedSectionCache.Delivery delivery = forwardedSections.completeResponse(
-                Lists.transform(shardFetches, ShardFetch::position), call.resultNow());
+                positions, sectionParts.completeResponse(positions, call.resultNow()));
         LogResponse response = delivery.response();
+        if (response.hasSectionPart()
+                && !shardsById.containsKey(response.getSectionPart().getShard())) {
+            sectionParts.removeShard(response.getSectionPart().getShard());
+        }
         handleResponse(shardFetches, response, delivery.sections());
         readConfirmer.startCall();
         // While the leader cannot deliver a shard's slots, immediate fetches for its demands would never end.
@@ -345,7 +360,7 @@ final class StreamFollower {
             boolean isBehind = endSlot < response.getCommittedEndSlot();
             if (response.containsSlotErrors(index)) {
                 shard.handleError(new MergepoolException(ErrorCode.CORRUPT_DATA, response.getSlotErrorsOrThrow(index)));
-            } else if (isBehind && sections.isEmpty()) {
+            } else if (isBehind && sections.isEmpty() && !response.hasSectionPart()) {
                 // The leader is reading the store, or a forwarded section is late.
                 scheduleFullFetch();
             } else if (isBehind) {
