@@ -86,8 +86,7 @@ final class RandomScenario {
         }
         boolean hasSmallNode = workload == Workload.STATEMENTS && simulator.drawBoolean(0.3);
         Predicate<String> isSmallNode = name -> hasSmallNode && name.equals("node1");
-        int sectionPartBytes = Math.floorMod(seed, 7) == 3 ? 300 : LogConfiguration.DEFAULT.sectionPartBytes();
-        cluster = new SimulatedCluster(simulator, table, drawConfiguration(simulator, isSmallNode, sectionPartBytes));
+        cluster = new SimulatedCluster(simulator, table, drawConfiguration(simulator, isSmallNode));
         cluster.mayUnloadShards = isSmallNode;
         logChecker = new LogChecker(simulator);
         cluster.bucket.addListener(logChecker);
@@ -100,7 +99,7 @@ final class RandomScenario {
      * @param isSmallNode whether the node of a name has too little memory for the backlog of another node, and so leaves shards unloaded
      */
     private static Function<String, ShardHostConfiguration> drawConfiguration(
-            Simulator simulator, Predicate<String> isSmallNode, int sectionPartBytes) {
+            Simulator simulator, Predicate<String> isSmallNode) {
         BacklogBound bound = new BacklogBound(
                 simulator.drawElement(List.of(60L, 200L, 2000L)), 1 << 20, simulator.drawElement(List.of(12L, 1000L)));
         LogConfiguration log = new LogConfiguration(
@@ -112,7 +111,6 @@ final class RandomScenario {
                 1 << 20,
                 simulator.drawMillis(500, 15_000),
                 simulator.drawElement(List.of(32L << 10, 256L << 10, Long.MAX_VALUE)),
-                sectionPartBytes,
                 new LogConfiguration.Assembly(simulator.drawElement(List.of(1L, 1L, 2000L, Long.MAX_VALUE)), 1, 1));
         JobConfiguration defaults = JobConfiguration.DEFAULT;
         JobConfiguration jobs = new JobConfiguration(

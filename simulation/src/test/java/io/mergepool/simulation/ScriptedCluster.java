@@ -150,9 +150,6 @@ final class ScriptedCluster {
     /** The {@code LogConfiguration.assembly} of the nodes that start from now on. */
     LogConfiguration.Assembly assembly = LogConfiguration.Assembly.DEFAULT;
 
-    /** The {@code LogConfiguration.sectionPartBytes} of the nodes that start from now on. */
-    int sectionPartBytes = LogConfiguration.DEFAULT.sectionPartBytes();
-
     private boolean hasTable;
 
     ScriptedCluster() {
@@ -175,9 +172,7 @@ final class ScriptedCluster {
     ScriptedCluster(
             BacklogBound bound, TestTable table, RequestConfiguration requests, Consumer<SimulatedCluster> setup) {
         cluster = new SimulatedCluster(
-                simulator,
-                table,
-                name -> createConfiguration(name, bound, requests, leaderCapacityBytes, sectionPartBytes, assembly));
+                simulator, table, name -> createConfiguration(name, bound, requests, leaderCapacityBytes, assembly));
         setup.accept(cluster);
         owner = startNode("first");
         createShard(SHARD, "tenant");
@@ -186,12 +181,7 @@ final class ScriptedCluster {
     /** Production timing, except that rows are flushed and their deltas submitted within seconds. */
     static ShardHostConfiguration createConfiguration(String name, BacklogBound bound) {
         return createConfiguration(
-                name,
-                bound,
-                RequestConfiguration.DEFAULT,
-                Long.MAX_VALUE,
-                LogConfiguration.DEFAULT.sectionPartBytes(),
-                LogConfiguration.Assembly.DEFAULT);
+                name, bound, RequestConfiguration.DEFAULT, Long.MAX_VALUE, LogConfiguration.Assembly.DEFAULT);
     }
 
     private static ShardHostConfiguration createConfiguration(
@@ -199,7 +189,6 @@ final class ScriptedCluster {
             BacklogBound bound,
             RequestConfiguration requests,
             long leaderCapacityBytes,
-            int sectionPartBytes,
             LogConfiguration.Assembly assembly) {
         return new ShardHostConfiguration(
                 SimulatedCluster.GROUP_NAME,
@@ -217,7 +206,6 @@ final class ScriptedCluster {
                         1L << 30,
                         Duration.ofSeconds(3),
                         leaderCapacityBytes,
-                        sectionPartBytes,
                         assembly),
                 JobConfiguration.DEFAULT,
                 new MergePolicyConfiguration(6, 12, 100, 1L << 30, 1L << 20, Duration.ZERO, Duration.ofDays(1)),

@@ -11,7 +11,6 @@ import java.time.Duration;
  * @param putsPerSecond a stream's budget at low load; see {@link SlotBudget}
  * @param leaderTimeout how long a leader may be silent before it is replaced. The other intervals derive from it
  * @param maxCapacityBytes caps the heap capacity from which the limits of {@link LeaderMemory} derive
- * @param sectionPartBytes an owner fetches a larger section in parts of this size
  */
 public record LogConfiguration(
         Duration minSlotInterval,
@@ -22,7 +21,6 @@ public record LogConfiguration(
         long maxRetainedBytes,
         Duration maxRetainedAge,
         long maxCapacityBytes,
-        int sectionPartBytes,
         Assembly assembly) {
     /**
      * @param bytesPerSecond the load that one assembler is meant to take at most
@@ -43,7 +41,6 @@ public record LogConfiguration(
             256L << 20,
             Duration.ofSeconds(30),
             Long.MAX_VALUE,
-            4 << 20,
             Assembly.DEFAULT);
 
     static final int TICKS_PER_LEADER_TIMEOUT = 5;
@@ -70,11 +67,7 @@ public record LogConfiguration(
                 maxRetainedSlotCount,
                 maxRetainedBytes,
                 maxRetainedAge);
-        checkArgument(
-                maxCapacityBytes > 0 && sectionPartBytes > 0,
-                "Expected positive sizes: maxCapacityBytes=%s, sectionPartBytes=%s",
-                maxCapacityBytes,
-                sectionPartBytes);
+        checkArgument(maxCapacityBytes > 0, "Expected a positive limit: maxCapacityBytes=%s", maxCapacityBytes);
     }
 
     public LogConfiguration withPutsPerSecond(int newPutsPerSecond) {
@@ -87,7 +80,6 @@ public record LogConfiguration(
                 maxRetainedBytes,
                 maxRetainedAge,
                 maxCapacityBytes,
-                sectionPartBytes,
                 assembly);
     }
 

@@ -149,12 +149,6 @@ final class SectionDelivery {
                         term.getStream().record().getSegmentsList().getLast().getHistoryId());
         long remainingBytes = TARGET_RESPONSE_BYTES;
         Map<LogEntry, Integer> editIndexes = new IdentityHashMap<>(0);
-        // The local owner needs no transfer. A section that fills the leader's memory would be evicted between its
-        // parts.
-        SectionPartSender parts = new SectionPartSender(
-                fetch,
-                term.configuration.sectionPartBytes(),
-                fetch.getOwnerId().equals(term.host.nodeId) ? 0 : term.memory.getSectionLimitBytes() / 2);
         for (FetchPosition position : fetch.getPositionsList()) {
             StreamShard shard = shards.get(position.getShard());
             if (shard == null
@@ -168,13 +162,11 @@ final class SectionDelivery {
                 remainingBytes -= addSections(
                         response,
                         editIndexes,
-                        parts,
                         shard,
                         position.getNextSlot(),
                         Math.min(remainingBytes, TARGET_SHARD_BYTES));
             }
         }
-        parts.addPart(response);
         if (!replaySlots.isEmpty()) {
             readMissingSlots();
         }
@@ -197,7 +189,6 @@ final class SectionDelivery {
     private long addSections(
             LogResponse.Builder response,
             Map<LogEntry, Integer> editIndexes,
-            SectionPartSender parts,
             StreamShard shard,
             long nextSlot,
             long maxBytes) {
@@ -214,7 +205,7 @@ final class SectionDelivery {
         }
         long sizeBytes = 0;
         for (EncodedSection section : shard.sections.getSections(Math.min(startSlot, endSlot), endSlot)) {
-            if (parts.offerSection(section) || sizeBytes >= maxBytes) {
+            if (sizeBytes >= maxBytes) {
                 endSlot = section.slot();
                 break;
             }

@@ -7,9 +7,6 @@ import com.google.protobuf.ByteString;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
-import io.mergepool.memory.MemoryManager;
-import io.mergepool.memory.MemoryReservation;
-import io.mergepool.memory.MemoryUse;
 import io.mergepool.protocol.FetchPosition;
 import io.mergepool.protocol.ForwardedSections;
 import io.mergepool.protocol.LogFetch;
@@ -61,7 +58,6 @@ final class StreamFollower {
     private final FetchOrder fetchOrder = new FetchOrder();
     private final Map<ShardId, ShardLog> shardsById = new HashMap<>();
     private final ForwardedSectionCache forwardedSections;
-    private final SectionPartReceiver sectionParts;
     private final DemandResponder demands;
     /** Whether the next fetch starts even without a shard to fetch for. */
     private boolean isDemandFetchDue;
@@ -89,10 +85,6 @@ final class StreamFollower {
         this.configuration = context.configuration.log();
         this.connection = new LeaderConnection(context, leaders, streamIndex, this::handleDamage);
         this.forwardedSections = new ForwardedSectionCache(context);
-        MemoryReservation partMemory =
-                context.environment.memory().createReservation(MemoryManager.NO_TENANT, MemoryUse.LOG);
-        var _ = context.termination.thenRun(partMemory::close);
-        this.sectionParts = new SectionPartReceiver(partMemory);
         this.catalog = new CatalogReplica(context, connection, catalogListener);
         this.positionReader = new CommitPositionReader(context, connection, catalog);
         this.readConfirmer = new ReadConfirmer(context, connection, catalog);
@@ -118,7 +110,6 @@ final class StreamFollower {
         shardsById.remove(shard.getId(), shard);
         demands.removeShard(shard);
         forwardedSections.removeShard(shard.getId());
-        sectionParts.removeShard(shard.getId());
         shards.remove(shard);
         waitingShards.remove(shard);
         laggingShards.remove(shard);
@@ -239,7 +230,6 @@ final class StreamFollower {
                 .setOwnerAddress(context.configuration.address())
                 .setTickDelayMicros(tickDelayMicros);
         demands.moveAnswers(fetch);
-        sectionParts.addReceivedPart(fetch);
         if (isFull) {
             credit.beginReport();
         }
@@ -282,14 +272,9 @@ final class StreamFollower {
             scheduleFullFetch();
             return;
         }
-        List<FetchPosition> positions = Lists.transform(shardFetches, ShardFetch::position);
         ForwardedSectionCache.Delivery delivery = forwardedSections.completeResponse(
-                positions, sectionParts.completeResponse(positions, call.resultNow()));
+                Lists.transform(shardFetches, ShardFetch::position), call.resultNow());
         LogResponse response = delivery.response();
-        if (response.hasSectionPart()
-                && !shardsById.containsKey(response.getSectionPart().getShard())) {
-            sectionParts.removeShard(response.getSectionPart().getShard());
-        }
         handleResponse(shardFetches, response, delivery.sections());
         readConfirmer.startCall();
         // While the leader cannot deliver a shard's slots, immediate fetches for its demands would never end.
@@ -360,7 +345,7 @@ final class StreamFollower {
             boolean isBehind = endSlot < response.getCommittedEndSlot();
             if (response.containsSlotErrors(index)) {
                 shard.handleError(new MergepoolException(ErrorCode.CORRUPT_DATA, response.getSlotErrorsOrThrow(index)));
-            } else if (isBehind && sections.isEmpty() && !response.hasSectionPart()) {
+            } else if (isBehind && sections.isEmpty()) {
                 // The leader is reading the store, or a forwarded section is late.
                 scheduleFullFetch();
             } else if (isBehind) {
