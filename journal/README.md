@@ -41,6 +41,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [Shortening a storage node's failure and return](node-failover.md)
 - [Replacing a leader or owner whose uploads stall](upload-health.md)
 - [Changes of leader without a fault](false-leader-changes.md)
+- [Large records beside small ones](large-records-in-the-log.md)
 - [Retries of store requests](store-retries.md)
 - [A takeover reserve that follows the load](takeover-reserve.md)
 - [One rule for backlog shares](backlog-shares.md)

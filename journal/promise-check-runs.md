@@ -36,3 +36,9 @@ No run had a wrong result, and none passed.
 | e79e12a5 | The same | 5 scenarios, 7 link faults | Gaps of up to 2.7 s at the start. Every fault was within its limit |
 | 4118b476 | The same, shared with simulation seeds | All but 3 scenarios, 14 faults | 12 gaps and 3 timeouts of `/health`. After the total outage, writes paused for 142 s (limit 74) |
 | b8cd3657 | 12 of its own, on a busy machine | Everything, 21 faults | Writes paused for 2.1 s, 7 s after a blob server's pause, and queries for 2.7 s, 29 s after the total outage. No write gap followed that outage. After the last fault, one node stopped at a SIGHUP that the script had not sent |
+
+## On separate machines, before the release
+
+Question: does the check pass on this version with power loss, which one machine cannot inject, and are the gaps of `b8cd3657` the
+product's or the busy machine's? Smallest cluster: one machine for each of the 11 servers and one for the clients, 40 cores in all, as in
+[the earlier runs](commit-log-at-scale.md#1-the-promise-check).
