@@ -12,6 +12,7 @@ import io.mergepool.simulation.SimulatedBucket.Fault;
 import io.mergepool.simulation.SimulatedBucket.Operation;
 import io.mergepool.testsupport.DetectsRemoval;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -171,6 +172,38 @@ class BulkOverlapTest extends BulkScenario {
         simulator.waitForResult(script.owner.host.commitRecord(0, record, _ -> {}));
 
         verifyRows();
+    }
+
+    /** The second record is demanded while the owner still retains the preparation of the first. */
+    @Test
+    void flushesForEachReservation() {
+        Bulk aborted = new Bulk(script.owner).stageUpserts(2, 1);
+        Bulk bulk = new Bulk(script.owner).stageUpserts(3, 1);
+        CommitRequest abortedRecord = aborted.sortRows();
+        commitFeed(script.createUpserts(1, 2));
+        CompletableFuture<CommitOutcome> abortedOutcome = startPreparation(abortedRecord, Duration.ofSeconds(2));
+        aborted.commit.close();
+        script.waitUntil(abortedOutcome::isDone);
+        assertThat(abortedOutcome).isCompletedExceptionally();
+        List<Map<Long, TestTable.Row>> storedRows = new ArrayList<>();
+        script.cluster.bucketChecker.setBulkCommitChecker((_, rows) -> storedRows.add(rows));
+
+        CompletableFuture<CommitRequest> record = new CompletableFuture<>();
+        var _ = bulk.commitRows(request -> {
+            record.complete(request);
+            return new CompletableFuture<>();
+        });
+        for (int round = 0; round < 100 && !record.isDone(); round++) {
+            beginBulkJobs().forEach(ScriptedCluster.Attempt::installResult);
+            simulator.advanceTime(Duration.ofMillis(20));
+        }
+        commitFeed(script.createUpserts(4, 3));
+        awaitWrites(SHARD);
+        expectUpserts(3, 1);
+        bulk.logCommitRecord(record.resultNow());
+
+        assertThat(readRows()).isEqualTo(script.expectedRows);
+        assertThat(storedRows).containsExactly(script.expectedRows);
     }
 
     /** The request for a merge makes a flush due, which would make the comparison of versions invalid. */

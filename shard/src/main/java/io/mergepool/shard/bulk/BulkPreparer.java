@@ -44,6 +44,10 @@ public final class BulkPreparer {
         boolean isCommitted;
         boolean isReopening;
         boolean hasSuspendedFlushes;
+
+        /** The reservation for which the shard was flushed. The next one can be demanded before the preparation has ended. */
+        long flushedBeginSlot = -1;
+
         long reservedVersion = -1;
         List<FileMetadata> prefetchedFiles = List.of();
 
@@ -101,7 +105,7 @@ public final class BulkPreparer {
                 preparers.stream().filter(preparer -> preparer.isStepRunning).count();
         for (BulkPreparer preparer : preparers) {
             boolean wasRunning = preparer.isStepRunning;
-            isPrepared &= preparer.continuePreparation(runningCount);
+            isPrepared &= preparer.continuePreparation(beginSlot, runningCount);
             runningCount += preparer.isStepRunning && !wasRunning ? 1 : 0;
         }
         return isPrepared;
@@ -177,12 +181,13 @@ public final class BulkPreparer {
      *
      * @param runningCount the steps of other shards, the end of each of which repeats the demand
      */
-    private boolean continuePreparation(long runningCount) {
+    private boolean continuePreparation(long beginSlot, long runningCount) {
         Preparation current = getPreparation();
         if (isStepRunning) {
             return false;
         }
-        if (!current.hasSuspendedFlushes) {
+        if (current.flushedBeginSlot != beginSlot) {
+            current.flushedBeginSlot = beginSlot;
             current.hasSuspendedFlushes = true;
             CompletableFuture<Void> flush = new CompletableFuture<>();
             shard.getApplier()
