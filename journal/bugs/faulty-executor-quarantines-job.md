@@ -11,7 +11,7 @@ free slots leave the pool for 30 s, so the job gets another slot by preemption.
 
 **Wrong first version.** The suspension began at the next tick, after the job had been assigned to that executor again.
 
-**Cost.** In a saturated pool, a job with a damaged input can idle one healthy executor for 30 s.
+**Cost.** In a saturated pool, a job with a damaged input can idle one healthy executor [until it has failed on another](damaged-tenant-suspends-executors.md).
 
 **Remains.** With a single executor, nothing tells its fault from the job's. `pool status` does not name an executor that is suspended for this reason.
 

@@ -1,7 +1,9 @@
 package io.mergepool.scheduler.session;
 
 import com.google.common.collect.Iterables;
+import io.mergepool.protocol.JobDescriptor;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -18,6 +20,9 @@ public final class ExecutorRegistry {
     private final Map<String, ExecutorSession> executorsByName = new LinkedHashMap<>();
     private final NavigableSet<ExecutorSession> executorsWithFreeSlot = new TreeSet<>(ExecutorSession.LOAD_ORDER);
     private final NavigableSet<ExecutorSession> executorsThatCanOverlap = new TreeSet<>(ExecutorSession.LOAD_ORDER);
+    /** By tenant name, when a job was last submitted that has failed on several executors. */
+    private final Map<String, Long> jobFaultNanosByTenant = new HashMap<>();
+
     private int freeSlotCount;
     private int activeCount;
     private int activeSlotCount;
@@ -45,13 +50,14 @@ public final class ExecutorRegistry {
      * stays while a group's jobs fail only on others: it may be the only one with that group's release, or a route to it.
      */
     public void updateSuspensions(long nowNanos) {
-        boolean hasWorkingExecutor =
-                getExecutors().stream().anyMatch(executor -> !executor.isDraining && !executor.isFailing(nowNanos));
+        jobFaultNanosByTenant.values().removeIf(faultNanos -> nowNanos - faultNanos >= ExecutorSession.SUSPICION_NANOS);
         Set<String> failingGroupLabels = new HashSet<>();
         for (ExecutorSession executor : getExecutors()) {
             executor.removeExpiredFailures(nowNanos);
             failingGroupLabels.addAll(executor.failureNanosByGroup.keySet());
         }
+        boolean hasWorkingExecutor =
+                getExecutors().stream().anyMatch(executor -> !executor.isDraining && !executor.isFailing(nowNanos));
         for (ExecutorSession executor : getExecutors()) {
             boolean isSuspended = hasWorkingExecutor
                     && executor.isFaulty(nowNanos)
@@ -62,11 +68,25 @@ public final class ExecutorRegistry {
         }
     }
 
-    /** Counts an executor as faulty until a job that fails only there can have run on another, which shows which is to blame. */
-    public void suspectExecutor(String name, long nowNanos) {
-        ExecutorSession executor = findExecutor(name);
-        if (executor != null) {
-            executor.recordRepeatedJobFailure(nowNanos);
+    /**
+     * Counts an executor as faulty until a job that fails only there can have run on another, which shows which is to blame. While
+     * any job of a tenant fails on several executors, the failures of its jobs are no evidence against an executor.
+     */
+    public void recordFailures(JobDescriptor job, long nowNanos) {
+        if (job.getFailedExecutorNamesCount() < 2) {
+            return;
+        }
+        String tenantName = job.getTenantName();
+        if (Set.copyOf(job.getFailedExecutorNamesList()).size() > 1) {
+            if (jobFaultNanosByTenant.put(tenantName, nowNanos) == null) {
+                getExecutors().forEach(executor -> executor.suspicionNanosByTenant.remove(tenantName));
+                updateSuspensions(nowNanos);
+            }
+            return;
+        }
+        ExecutorSession executor = findExecutor(job.getFailedExecutorNames(0));
+        if (executor != null && !jobFaultNanosByTenant.containsKey(tenantName)) {
+            executor.suspicionNanosByTenant.put(tenantName, nowNanos);
             updateSuspensions(nowNanos);
         }
     }

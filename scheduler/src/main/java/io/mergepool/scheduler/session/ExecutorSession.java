@@ -10,7 +10,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.OptionalLong;
 
 /** A connected executor. */
 public final class ExecutorSession extends PeerSession<ExecutorDirective> {
@@ -32,7 +31,7 @@ public final class ExecutorSession extends PeerSession<ExecutorDirective> {
     private static final long AVOIDANCE_NANOS = Duration.ofSeconds(10).toNanos();
 
     /** The time within which a job gets another executor's slot. */
-    private static final long SUSPICION_NANOS = Duration.ofSeconds(30).toNanos();
+    static final long SUSPICION_NANOS = Duration.ofSeconds(30).toNanos();
 
     public final Map<Long, SlotAssignment> assignments = new LinkedHashMap<>();
     public final ExecutorDirective.Builder directive = ExecutorDirective.newBuilder();
@@ -62,8 +61,8 @@ public final class ExecutorSession extends PeerSession<ExecutorDirective> {
     private long lastEndNanos;
     private boolean isLastFailureOwn;
 
-    /** When a job was last submitted that has failed repeatedly on this executor, and on no other. */
-    private OptionalLong suspicionNanos = OptionalLong.empty();
+    /** By tenant name, when a job was last submitted that has failed repeatedly on this executor, and on no other. */
+    final Map<String, Long> suspicionNanosByTenant = new HashMap<>();
 
     /** The groups whose latest assignment ended as UNREACHABLE within AVOIDANCE_NANOS, by label, with the time of that end. */
     final Map<String, Long> failureNanosByGroup = new HashMap<>();
@@ -95,12 +94,8 @@ public final class ExecutorSession extends PeerSession<ExecutorDirective> {
         }
     }
 
-    void recordRepeatedJobFailure(long nowNanos) {
-        suspicionNanos = OptionalLong.of(nowNanos);
-    }
-
-    private boolean isSuspected(long nowNanos) {
-        return suspicionNanos.isPresent() && nowNanos - suspicionNanos.getAsLong() < SUSPICION_NANOS;
+    private boolean isSuspected() {
+        return !suspicionNanosByTenant.isEmpty();
     }
 
     /** @param isOwnFault whether the assignment failed, and its node's jobs do not fail on other executors */
@@ -118,6 +113,7 @@ public final class ExecutorSession extends PeerSession<ExecutorDirective> {
 
     void removeExpiredFailures(long nowNanos) {
         failureNanosByGroup.values().removeIf(failureNanos -> nowNanos - failureNanos >= AVOIDANCE_NANOS);
+        suspicionNanosByTenant.values().removeIf(suspicionNanos -> nowNanos - suspicionNanos >= SUSPICION_NANOS);
     }
 
     /** Unlike {@link #isFailing}, this does not expire. */
@@ -127,11 +123,11 @@ public final class ExecutorSession extends PeerSession<ExecutorDirective> {
 
     /** An executor that fails every attempt at once is always the least loaded, and would receive every job first. */
     public boolean isFailing(long nowNanos) {
-        return (hasFailedRepeatedly() && nowNanos - lastEndNanos < AVOIDANCE_NANOS) || isSuspected(nowNanos);
+        return (hasFailedRepeatedly() && nowNanos - lastEndNanos < AVOIDANCE_NANOS) || isSuspected();
     }
 
     boolean isFaulty(long nowNanos) {
-        return (isLastFailureOwn && isFailing(nowNanos)) || isSuspected(nowNanos);
+        return (isLastFailureOwn && isFailing(nowNanos)) || isSuspected();
     }
 
     int countActiveSlots() {

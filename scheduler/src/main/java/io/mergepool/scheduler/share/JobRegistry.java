@@ -358,9 +358,7 @@ public final class JobRegistry {
         Job job = new Job(node, queue, nextSequence++, descriptor);
         jobs.put(descriptor.getJobId(), job);
         node.jobs.add(job);
-        if (descriptor.getFailedExecutorNamesCount() > 1 && job.avoidedExecutorNames.size() == 1) {
-            executors.suspectExecutor(descriptor.getFailedExecutorNames(0), loop.getNanoTime());
-        }
+        executors.recordFailures(descriptor, loop.getNanoTime());
         return job;
     }
 
