@@ -6,6 +6,6 @@
 
 **Cause:** `StatementRunner` repeats each query against the schema that later statements have changed.
 
-**Fix:** It skips, with a note, a failed query whose batch number is below the producer's last. If the script ends before that number, it was no rerun, and the command fails with the query's error.
+**Fix:** It skips, with a note, a failed query if the script's next change is committed under its batch number. The first version compared only batch numbers, and [lost rows](sql-continues-after-failed-query.md).
 
 **Test:** `UserCommandsTest.rerunOfScriptPassesQueryOfRenamedTable`.

@@ -14,13 +14,19 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(
         name = "query",
         description = "Lists and cancels the running queries of a node group. A tenant's token sees only its own.")
 final class QueryCommand {
+    @Spec
+    private CommandSpec spec;
+
     @Command(
             name = "list",
             description = "Lists running queries, with their CPU time and memory summed over the nodes.")
@@ -62,8 +68,8 @@ final class QueryCommand {
             @Mixin ConnectionOptions connection)
             throws IOException {
         if (!queryId.matches("\\p{XDigit}{16}")) {
-            throw new MergepoolException(
-                    ErrorCode.INVALID_ARGUMENT, "Expected 16 hexadecimal digits: QUERY_ID=" + queryId);
+            throw new ParameterException(
+                    spec.subcommands().get("cancel"), "Expected 16 hexadecimal digits: QUERY_ID=" + queryId);
         }
         QuerySelection selection = QuerySelection.newBuilder()
                 .setQueryId(HexFormat.fromHexDigitsToLong(queryId))

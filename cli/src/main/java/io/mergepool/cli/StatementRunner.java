@@ -10,7 +10,6 @@ import io.mergepool.sql.parse.Token;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Reader;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.arrow.vector.types.pojo.Field;
@@ -18,52 +17,47 @@ import org.apache.arrow.vector.types.pojo.Field;
 /** Runs SQL statements under consecutive batch numbers and streams their results to the output. */
 record StatementRunner(
         MergepoolClient client, PrintWriter output, PrintWriter errors, String producerId, AtomicLong nextBatchNumber) {
-    private static final int READ_BUFFER_LENGTH = 8192;
-
     /** The errors that the later changes of a script can cause in its query. */
     private static final Set<ErrorCode> RERUN_ERROR_CODES =
             Set.of(ErrorCode.NOT_FOUND, ErrorCode.INVALID_ARGUMENT, ErrorCode.QUERY_LIMIT_EXCEEDED);
 
-    /** @param lastBatchNumber that of the producer's last change, which is above the query's */
-    private record SkippedQuery(MergepoolException error, long lastBatchNumber) {}
-
-    /** Runs the statements in {@code script} in order and stops at the first error, except that of a query which an earlier run has passed. */
+    /**
+     * Runs the statements in {@code script} in order and stops at the first error. The exception is a query whose next change is
+     * committed under its batch number, because an earlier run has then passed the query.
+     */
     void runScript(Reader script, OutputFormat format) throws IOException {
-        StatementSplitter splitter = new StatementSplitter();
-        char[] buffer = new char[READ_BUFFER_LENGTH];
-        Optional<SkippedQuery> firstSkippedQuery = Optional.empty();
-        for (int length = 0; length >= 0; ) {
-            length = script.read(buffer);
-            for (Statement statement : length >= 0
-                    ? splitter.addText(new String(buffer, 0, length))
-                    : splitter.takeRemainder().stream().toList()) {
-                Optional<SkippedQuery> skippedQuery = runOrSkipStatement(statement, format);
-                firstSkippedQuery = firstSkippedQuery.or(() -> skippedQuery);
+        ScriptReader statements = new ScriptReader(script);
+        for (Statement statement = statements.readStatement();
+                statement != null;
+                statement = statements.readStatement()) {
+            try {
+                runStatement(statement, format);
+            } catch (MergepoolException error) {
+                if (!RERUN_ERROR_CODES.contains(error.getCode())
+                        || !isQuery(statement)
+                        || !isNextChangeCommitted(statements)) {
+                    throw error;
+                }
+                errors.println("Skipping the query on line %d, because an earlier run has made later changes: %s"
+                        .formatted(statement.lineNumber(), error.getMessage()));
             }
-        }
-        // The producer's last change is not of this script, so this was no rerun.
-        if (firstSkippedQuery.isPresent()
-                && nextBatchNumber.get() <= firstSkippedQuery.get().lastBatchNumber()) {
-            throw firstSkippedQuery.get().error();
         }
     }
 
-    private Optional<SkippedQuery> runOrSkipStatement(Statement statement, OutputFormat format) throws IOException {
-        long batchNumber = nextBatchNumber.get();
-        try {
-            runStatement(statement, format);
-            return Optional.empty();
-        } catch (MergepoolException error) {
-            long lastBatchNumber = RERUN_ERROR_CODES.contains(error.getCode()) && isQuery(statement)
-                    ? client.findLastBatchNumber(producerId).orElse(-1)
-                    : -1;
-            if (lastBatchNumber <= batchNumber) {
-                throw error;
+    /** Reads no further than the producer's last batch number, so a first run does not wait for input. */
+    private boolean isNextChangeCommitted(ScriptReader statements) throws IOException {
+        long firstBatchNumber = nextBatchNumber.get();
+        long lastBatchNumber = client.findLastBatchNumber(producerId).orElse(-1);
+        for (int index = 0; firstBatchNumber + index <= lastBatchNumber; index++) {
+            Statement statement = statements.peekStatement(index);
+            if (statement == null) {
+                return false;
             }
-            errors.println("Skipping the query on line %d, because an earlier run has made later changes: %s"
-                    .formatted(statement.lineNumber(), error.getMessage()));
-            return Optional.of(new SkippedQuery(error, lastBatchNumber));
+            if (!isQuery(statement)) {
+                return client.isStatementCommitted(producerId, firstBatchNumber + index, statement.sql());
+            }
         }
+        return false;
     }
 
     /** Ignores the keywords in quotes and comments. */

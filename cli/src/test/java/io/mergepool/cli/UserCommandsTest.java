@@ -25,6 +25,7 @@ import java.sql.ResultSet;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.util.VectorSchemaRootAppender;
 import org.junit.jupiter.api.Test;
@@ -258,6 +259,33 @@ class UserCommandsTest {
                         "--format=csv",
                         "SELECT status FROM orders WHERE order_id < 2 ORDER BY order_id")
                 .requireOutput();
+    }
+
+    @Test
+    void malformedQueryIdIsUsageError() {
+        assertThat(cluster.runCommand("query", "cancel", "nonsense").exitCode()).isEqualTo(2);
+    }
+
+    @Test
+    void otherScriptOfSameProducerStopsAtFailedQuery() {
+        String tenantName = cluster.createTenantWithOrders();
+        Function<String, CommandResult> runScript =
+                script -> cluster.runCommand("sql", "--tenant", tenantName, "--producer-id=p", "--format=csv", script);
+        runScript
+                .apply("CREATE TABLE days (day INT PRIMARY KEY); INSERT INTO days VALUES (1)")
+                .requireOutput();
+        String template =
+                "SELECT 1 / count(*) FROM days WHERE day = %1$d; SELECT 'passed'; DELETE FROM days WHERE day < %1$d";
+        runScript.apply(template.formatted(1)).requireOutput();
+
+        CommandResult result = runScript.apply(template.formatted(2));
+
+        assertThat(result.exitCode()).isOne();
+        assertThat(result.output()).doesNotContain("passed");
+        assertThat(runScript.apply("SELECT day FROM days").requireOutput()).containsIgnoringNewLines("day1");
+        // A later change makes the query of the first script fail, whose rerun must pass it.
+        runScript.apply("DELETE FROM days").requireOutput();
+        assertThat(runScript.apply(template.formatted(1)).requireOutput()).contains("passed");
     }
 
     @Test

@@ -20,6 +20,7 @@ import io.mergepool.protocol.CompactRequest;
 import io.mergepool.protocol.CompactionProgress;
 import io.mergepool.protocol.ProducerReference;
 import io.mergepool.protocol.RequestId;
+import io.mergepool.protocol.StatementHandle;
 import io.mergepool.protocol.TableReference;
 import io.mergepool.protocol.VerificationResult;
 import java.io.UncheckedIOException;
@@ -146,15 +147,11 @@ public final class MergepoolClient implements AutoCloseable {
      * restart. The repeat completes what remains of the first evaluation, and returns the same row count.
      */
     public QueryResult queryWithId(String producerId, long batchNumber, String sql, @Nullable Object... parameters) {
-        if (!CharMatcher.inRange('!', '~').matchesAllOf(producerId)) {
-            throw new MergepoolException(
-                    ErrorCode.INVALID_ARGUMENT, "Expected visible ASCII characters: producerId=" + producerId);
-        }
+        Metadata idHeaders = createIdHeaders(producerId, batchNumber);
         Flight.Ticket ticket = FlightMessages.createTicket(sql, Arrays.asList(parameters));
         return retries.runRequest(() -> mayWrite(sql), connection -> {
             Metadata headers = createAttemptHeaders();
-            headers.put(PRODUCER_ID_HEADER, producerId);
-            headers.put(BATCH_NUMBER_HEADER, Long.toString(batchNumber));
+            headers.merge(idHeaders);
             return new QueryResult(
                     BlockingCall.start(
                             connection.getMainChannel(),
@@ -164,6 +161,37 @@ public final class MergepoolClient implements AutoCloseable {
                             responseTimeout),
                     getAllocator());
         });
+    }
+
+    /** Changes nothing, and returns whether {@code sql}, without parameters, is committed under this request id. */
+    public boolean isStatementCommitted(String producerId, long batchNumber, String sql) {
+        Metadata idHeaders = createIdHeaders(producerId, batchNumber);
+        Flight.Action action = Flight.Action.newBuilder()
+                .setType("FindCommittedStatement")
+                .setBody(StatementHandle.newBuilder().setSql(sql).build().toByteString())
+                .build();
+        return retries.runRequest(connection -> {
+            Metadata headers = BearerTokens.createHeaders(token);
+            headers.merge(idHeaders);
+            BlockingCall<Flight.Action, Flight.Result> call = BlockingCall.start(
+                    connection.getMainChannel(),
+                    FlightServiceGrpc.getDoActionMethod(),
+                    headers,
+                    List.of(action),
+                    responseTimeout);
+            return call.readLastResponse() != null;
+        });
+    }
+
+    private static Metadata createIdHeaders(String producerId, long batchNumber) {
+        if (!CharMatcher.inRange('!', '~').matchesAllOf(producerId)) {
+            throw new MergepoolException(
+                    ErrorCode.INVALID_ARGUMENT, "Expected visible ASCII characters: producerId=" + producerId);
+        }
+        Metadata headers = new Metadata();
+        headers.put(PRODUCER_ID_HEADER, producerId);
+        headers.put(BATCH_NUMBER_HEADER, Long.toString(batchNumber));
+        return headers;
     }
 
     private Metadata createAttemptHeaders() {

@@ -154,7 +154,12 @@ final class EntryPoints {
                         "GetLastBatchNumber",
                         "all tables",
                         false,
-                        clients -> clients.client.findLastBatchNumber("feed"))));
+                        clients -> clients.client.findLastBatchNumber("feed")),
+                new EntryPoint(
+                        "FindCommittedStatement",
+                        "DELETE",
+                        false,
+                        clients -> clients.client.isStatementCommitted("feed", 1, "DELETE FROM t"))));
         return entryPoints;
     }
 

@@ -19,9 +19,12 @@ import io.mergepool.format.batch.RowBatch;
 import io.mergepool.frontend.arrow.ArrowResultEncoder;
 import io.mergepool.frontend.arrow.ArrowSchemas;
 import io.mergepool.frontend.migration.LegacyStatements;
+import io.mergepool.frontend.statement.Fingerprints;
 import io.mergepool.frontend.statement.RequestCatalog;
 import io.mergepool.frontend.statement.StatementCache;
 import io.mergepool.protocol.ProducerReference;
+import io.mergepool.protocol.RequestId;
+import io.mergepool.protocol.RequestIdentity;
 import io.mergepool.protocol.StatementHandle;
 import io.mergepool.query.CatalogView;
 import io.mergepool.query.Session;
@@ -63,6 +66,7 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
     private static final String CREATE_ACTION = "CreatePreparedStatement";
     private static final String CLOSE_ACTION = "ClosePreparedStatement";
     private static final String LAST_BATCH_NUMBER_ACTION = "GetLastBatchNumber";
+    private static final String FIND_STATEMENT_ACTION = "FindCommittedStatement";
 
     private record PlannedQuery(
             Session session, RequestCatalog catalog, StatementHandle handle, StatementPlan.Query plan) {}
@@ -402,6 +406,7 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
                                 CREATE_ACTION,
                                 CLOSE_ACTION,
                                 LAST_BATCH_NUMBER_ACTION,
+                                FIND_STATEMENT_ACTION,
                                 SessionActions.GET_OPTIONS_ACTION,
                                 SessionActions.SET_OPTIONS_ACTION,
                                 SessionActions.CLOSE_ACTION)
@@ -417,11 +422,32 @@ public final class FlightRequestHandler extends FlightServiceGrpc.FlightServiceI
                 List.of(prepareStatement(FlightMessages.parseMessage(Any.parser(), action.getBody())));
             case CLOSE_ACTION -> List.<Flight.Result>of();
             case LAST_BATCH_NUMBER_ACTION -> findLastBatchNumber(action.getBody());
+            case FIND_STATEMENT_ACTION -> findCommittedStatement(action.getBody());
             case SessionActions.GET_OPTIONS_ACTION -> List.of(SessionActions.getOptions());
             case SessionActions.SET_OPTIONS_ACTION -> List.of(SessionActions.setOptions(action.getBody()));
             case SessionActions.CLOSE_ACTION -> List.of(SessionActions.closeSession());
             default -> throw FlightMessages.createUnimplemented(action.getType());
         });
+    }
+
+    /** Returns one empty result if the statement is committed under the call's request id, and otherwise none. */
+    private List<Flight.Result> findCommittedStatement(ByteString body) {
+        StatementHandle handle = FlightMessages.parseMessage(StatementHandle.parser(), body);
+        RequestId requestId = CallAuthenticator.getCaller().findRequestId(Map.of());
+        if (requestId == null) {
+            throw new MergepoolException(
+                    ErrorCode.INVALID_ARGUMENT, FIND_STATEMENT_ACTION + " needs producer_id and batch_number");
+        }
+        Session session = createSession();
+        // Checks the token against the leader's catalog.
+        var _ = session.warehouse().readCatalog();
+        boolean isCommitted = session.warehouse()
+                .isRequestLogged(
+                        Fingerprints.identifyStatement(
+                                requestId, handle.getSql(), listParameterRows(handle), new BitSet()),
+                        RequestIdentity.getDefaultInstance())
+                .join();
+        return isCommitted ? List.of(Flight.Result.getDefaultInstance()) : List.of();
     }
 
     /** Returns the number as decimal text, or no result if the producer has none. */
