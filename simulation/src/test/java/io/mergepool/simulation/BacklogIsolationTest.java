@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
+import io.mergepool.common.SafetyRule;
 import io.mergepool.format.batch.BatchCodec;
 import io.mergepool.format.batch.RowBatch;
 import io.mergepool.format.batch.RowBatchBuilder;
@@ -15,7 +16,7 @@ import io.mergepool.protocol.JobStatus;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.write.BacklogBound;
 import io.mergepool.shard.write.TakeoverReserve;
-import io.mergepool.testsupport.ExpectedFailure;
+import io.mergepool.testsupport.DetectsRemoval;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -231,10 +232,18 @@ class BacklogIsolationTest {
     }
 
     /** A node with an admission limit of 3,000 rows inherits 2,250 of one tenant while a second tenant sends it as many. */
-    @Test
-    @ExpectedFailure(
-            "Rows that were logged under the room before a takeover, and arrive after it, do not lower the cap")
+    @DetectsRemoval(SafetyRule.ROWS_OF_STALE_ROOM_COUNT_AS_INHERITED)
     void admitsQuietTenantAfterTakeoverDuringLargeIngest() {
+        assertQuietTenantWritesAfterTakeover(2250);
+    }
+
+    /** The inherited rows alone exceed the limit, so the cap is below its maximum when the ingest arrives. */
+    @Test
+    void admitsQuietTenantAfterTakeoverAboveLimitDuringLargeIngest() {
+        assertQuietTenantWritesAfterTakeover(3200);
+    }
+
+    private static void assertQuietTenantWritesAfterTakeover(int inheritedRowCount) {
         ScriptedCluster script = new ScriptedCluster(new BacklogBound(6000, 1L << 30, 10_000));
         Simulator simulator = script.simulator;
         SimulatedNode successor = script.startNode("second");
@@ -247,7 +256,7 @@ class BacklogIsolationTest {
             simulator.waitForResult(successor.acquireShard(shard));
         }
         simulator.waitForResult(commitRows(script, quietShard, 10));
-        simulator.waitForResult(commitRows(script, SHARD, 2250));
+        simulator.waitForResult(commitRows(script, SHARD, inheritedRowCount));
         simulator.waitForResult(script.owner.host.releaseShard(SHARD));
         simulator.advanceTime(Duration.ofSeconds(1));
 

@@ -148,6 +148,34 @@ class CreditTest {
         assertThat(sumAcknowledgedRows(shards)).isEqualTo(7000);
     }
 
+    /** The reserved 9,000 rows wait for one leader's answer, while 4,000 arrive that the other has logged under its former room. */
+    @DetectsRemoval(SafetyRule.PENDING_GRANT_YIELDS_TO_LOGGED_ROWS)
+    void admitsQuietTenantBesidePendingGrantAndLoggedRows() {
+        createShard(startNode("leader"), "east", 1);
+        SimulatedNode second = startNode("second");
+        ShardId westShard = createShard(second, "west", 0);
+        ShardId eastShard = createShard(second, "east", 1);
+        ShardId quietShard = createShard(second, "quiet", 1);
+        assertThat(tryWrite(quietShard, 10)).isTrue();
+        simulator.advanceTime(Duration.ofMillis(500));
+        script.cluster.bucket.setFaultScript(request -> request.operation() == SimulatedBucket.Operation.PUT
+                        && request.key().matches(".*/(slots|copies)/.*")
+                ? SimulatedBucket.Fault.HOLD
+                : SimulatedBucket.Fault.NONE);
+        CompletableFuture<Boolean> eastWrite = startWrite(List.of(eastShard), 4000, Duration.ZERO);
+        simulator.advanceTime(Duration.ofMillis(20));
+        var _ = startWrite(List.of(westShard), 9000, Duration.ZERO);
+        simulator.advanceTime(Duration.ofMillis(100));
+
+        script.cluster.network.blockLink("second", "first");
+        script.cluster.bucket.setFaultScript(_ -> SimulatedBucket.Fault.NONE);
+        script.cluster.bucket.releaseHeldRequests();
+        assertThat(simulator.waitForResult(eastWrite)).isTrue();
+        simulator.advanceTime(Duration.ofMillis(300));
+
+        assertThat(tryWrite(quietShard, 1)).isTrue();
+    }
+
     @DetectsRemoval(SafetyRule.ROOM_IS_REVOKED_ONCE_STORED)
     void grantsNoRoomThatNextLeaderMayUse() {
         SimulatedNode leader = startNode("leader");
@@ -244,6 +272,52 @@ class CreditTest {
 
     static IntStream listSeeds() {
         return IntStream.range(0, Integer.getInteger("credit.seedCount", 12));
+    }
+
+    /** Two tenants send writes of up to the limit, and one owner takes over the other's shards meanwhile. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void admitsQuietTenantBesideLargeWritesAndTakeover(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        SimulatedNode survivor = startNode("survivor");
+        SimulatedNode lost = startNode("lost");
+        int streamCount = random.nextInt(1, 3);
+        List<List<ShardId>> shardsByTenant = IntStream.range(0, 2)
+                .mapToObj(index -> Stream.of(survivor, lost)
+                        .map(owner -> createShard(owner, "tenant" + index, index % streamCount))
+                        .toList())
+                .toList();
+        ShardId quietShard = createShard(survivor, "quiet", 0);
+        assertThat(tryWrite(quietShard, 3)).isTrue();
+        List<CompletableFuture<Boolean>> quietWrites = new ArrayList<>();
+        Runnable writeRounds = () -> {
+            for (int round = 0; round < 12; round++) {
+                if (random.nextInt(4) == 0) {
+                    List<ShardId> shards = shardsByTenant.get(random.nextInt(2));
+                    int selection = random.nextInt(3);
+                    var _ = startWrite(
+                            selection < 2 ? List.of(shards.get(selection)) : shards,
+                            1200 * random.nextInt(1, 9),
+                            WRITE_TIMEOUT);
+                }
+                quietWrites.add(startWrite(List.of(quietShard), 1, Duration.ZERO));
+                simulator.advanceTime(Duration.ofMillis(random.nextInt(12)));
+            }
+        };
+
+        writeRounds.run();
+        simulator.advanceTime(Duration.ofMillis(300));
+        shardsByTenant.forEach(shards -> simulator.waitForResult(lost.host.releaseShard(shards.getLast())));
+        shardsByTenant.forEach(shards -> {
+            var _ = survivor.acquireShard(shards.getLast());
+        });
+        writeRounds.run();
+        simulator.advanceTime(Duration.ofMillis(100));
+        writeRounds.run();
+        simulator.advanceTime(Duration.ofSeconds(1));
+        writeRounds.run();
+
+        assertThat(quietWrites).allMatch(simulator::waitForResult);
     }
 
     /** Tenants of up to three streams write to two owners until all are refused. One owner, which may lead streams, is lost meanwhile. */

@@ -3,6 +3,7 @@ package io.mergepool.shard.wal;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Multimaps;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.common.SafetyRule;
 import io.mergepool.protocol.DemandAnswer;
@@ -43,6 +44,8 @@ final class DemandResponder {
         final long lastReportNumber;
         /** Whether the rows wait for their second judgement. */
         boolean isPending;
+        /** Whether the pending rows are no longer counted. */
+        boolean isSuspended;
 
         Reservation(ShardLog shard, ShardHeadroom headroom, ShardDemand demand, long lastReportNumber) {
             this.lastReportNumber = lastReportNumber;
@@ -56,7 +59,7 @@ final class DemandResponder {
         void release() {
             if (demand.hasBulk()) {
                 headroom.getBulkPreparer().removeDemand();
-            } else {
+            } else if (!isSuspended) {
                 grant.releaseRows();
             }
         }
@@ -75,6 +78,7 @@ final class DemandResponder {
         this.findShard = findShard;
         this.credit = credit;
         this.reportRequester = reportRequester;
+        credit.setPendingGrantCheck(this::suspendExcessReservations);
     }
 
     /** Ends the reservations of {@code shard}, whose attachment has ended. */
@@ -115,6 +119,7 @@ final class DemandResponder {
      */
     void handleResponse(LogResponse response, Consumer<ShardLog> fetchRequester) {
         releaseReservations(response);
+        credit.recordReceivedRows();
         response.getDemandsList().forEach(demand -> answerDemand(demand, response, false, fetchRequester));
     }
 
@@ -127,10 +132,28 @@ final class DemandResponder {
             LogResponse response, List<ShardHeadroom.Grant> unreceivedRows, Consumer<ShardLog> fetchRequester) {
         credit.confirmReport(unreceivedRows, !response.getHasHigherStoredRoom());
         releaseReservations(response);
-        if (response.getDemandsCount() > 0) {
-            unreceivedRows.forEach(ShardHeadroom.Grant::addRows);
-            response.getDemandsList().forEach(demand -> answerDemand(demand, response, true, fetchRequester));
-            unreceivedRows.forEach(ShardHeadroom.Grant::releaseRows);
+        List<ShardHeadroom.Grant> countedRows = response.getDemandsCount() > 0 ? unreceivedRows : List.of();
+        countedRows.forEach(ShardHeadroom.Grant::addRows);
+        credit.recordReceivedRows();
+        response.getDemandsList().forEach(demand -> answerDemand(demand, response, true, fetchRequester));
+        countedRows.forEach(ShardHeadroom.Grant::releaseRows);
+        credit.checkStaleRooms();
+    }
+
+    /**
+     * Releases the rows of the pending reservations that no longer fit. Those that the current response does not judge again end before
+     * the next one, because a report may have offered their space.
+     */
+    private void suspendExcessReservations() {
+        for (List<Reservation> reservations :
+                Multimaps.asMap(reservationsByDemandId).values()) {
+            List<Reservation> pending = listPendingReservations(reservations);
+            if (pending.stream().anyMatch(reservation -> credit.exceedsLimit(reservation.grant))) {
+                for (Reservation reservation : pending) {
+                    reservation.release();
+                    reservation.isSuspended = true;
+                }
+            }
         }
     }
 
@@ -146,7 +169,7 @@ final class DemandResponder {
                 reservation.endSlot =
                         reservation.isPending ? 0 : Math.min(reservation.endSlot, response.getCommittedEndSlot());
             }
-            if (shard.getNextSlot() < reservation.endSlot) {
+            if (shard.getNextSlot() < reservation.endSlot && !reservation.isSuspended) {
                 return false;
             }
             reservation.release();
@@ -231,6 +254,7 @@ final class DemandResponder {
                     .build());
             return;
         }
+        judged.forEach(reservation -> reservation.isSuspended = false);
         reservations.addAll(judged);
         if (requested.stream().anyMatch(reservation -> reservation.isPending)) {
             reportRequester.run();

@@ -78,6 +78,9 @@ public final class Backlog {
     private long peakRowCount;
     private long inheritedRowCount;
 
+    /** Rises with each change that the rooms which the leaders hold do not allow for. */
+    private long roomVersion;
+
     public Backlog(
             RandomGenerator random,
             BacklogBound bound,
@@ -98,6 +101,7 @@ public final class Backlog {
 
     /** The limits of files and their metadata are those of {@link TakeoverReserve#HALF} with any reserve. */
     public void setTakeoverReserve(TakeoverReserve reserve) {
+        invalidateRooms();
         hasReserve = !reserve.equals(TakeoverReserve.NONE);
         baseLimit = hasReserve ? computeLimit(TakeoverReserve.HALF.admissionPercent()) : bound;
         admissionLimit.setLimit(hasReserve ? computeLimit(reserve.admissionPercent()) : bound);
@@ -139,6 +143,10 @@ public final class Backlog {
         return listLimits(shard.getExposures());
     }
 
+    List<ShareLimit> listAllLimits() {
+        return listLimits(successors.getExposures());
+    }
+
     private List<ShareLimit> listLimits(Collection<ShareLimit> exposures) {
         List<ShareLimit> limits = new ArrayList<>(2 + exposures.size());
         limits.add(admissionLimit);
@@ -177,9 +185,17 @@ public final class Backlog {
 
     /** Call it in the task that adds backlog which admission has not judged. That then stops no tenant which holds less. */
     void recordUnjudgedBacklog() {
-        admissionLimit.recordInheritedBacklog();
-        boundLimit.recordInheritedBacklog();
-        successors.getExposures().forEach(ShareLimit::recordInheritedBacklog);
+        listAllLimits().forEach(ShareLimit::recordInheritedBacklog);
+        invalidateRooms();
+    }
+
+    /** Records that the leaders may hold rooms which do not fit in the limits. */
+    void invalidateRooms() {
+        roomVersion++;
+    }
+
+    long getRoomVersion() {
+        return roomVersion;
     }
 
     /** Returns the backlog as a fraction of its nearest limit. */
@@ -318,6 +334,7 @@ public final class Backlog {
             if (BacklogSize.WRITTEN_UNITS.stream()
                     .anyMatch(unit -> writeSize.getAmount(unit) > limit.computeHeadroom(tenant, unit))) {
                 limit.recordOversizedWrite();
+                invalidateRooms();
             }
         }
     }
@@ -510,7 +527,7 @@ public final class Backlog {
 
     public void fillStatus(NodeStatus.Builder status) {
         BacklogSize limit = admissionLimit.getLimit();
-        List<ShareLimit> limits = listLimits(successors.getExposures());
+        List<ShareLimit> limits = listAllLimits();
         status.setBacklogRowCount(total.rowCount())
                 .setBacklogBytes(total.bytes())
                 .setBacklogFileCount(total.fileCount())

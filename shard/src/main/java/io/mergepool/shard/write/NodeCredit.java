@@ -25,6 +25,49 @@ public final class NodeCredit {
 
         private long reportNumber;
         private long confirmedReportNumber;
+        private Runnable pendingGrantCheck = () -> {};
+
+        /** @param check releases the stream's pending grants for which {@link #exceedsLimit} holds */
+        public void setPendingGrantCheck(Runnable check) {
+            pendingGrantCheck = check;
+        }
+
+        /** Returns whether {@code grant}, which is reserved, takes its tenant above its share of a limit that is full. */
+        public boolean exceedsLimit(ShardHeadroom.Grant grant) {
+            return backlog.listLimits(grant.getUsage()).stream()
+                    .anyMatch(limit -> BacklogSize.WRITTEN_UNITS.stream()
+                            .anyMatch(unit -> limit.computeAvailableAmount(unit) < 0
+                                    && limit.computeHeadroom(grant.getUsage().getTenant(), unit) < 0));
+        }
+
+        /**
+         * Call it when rows have arrived, before any demand is judged. Their rooms did not allow for a later reservation or takeover,
+         * and the sum must not stop the other tenants.
+         */
+        public void recordReceivedRows() {
+            if (SafetyRule.PENDING_GRANT_YIELDS_TO_LOGGED_ROWS.isEnforced()) {
+                activeStreams.forEach(stream -> stream.pendingGrantCheck.run());
+            }
+            if (roomVersion != backlog.getRoomVersion()) {
+                roomVersion = backlog.getRoomVersion();
+                lastStaleReportNumber = lastReportNumber;
+                hasStaleRooms = SafetyRule.ROWS_OF_STALE_ROOM_COUNT_AS_INHERITED.isEnforced();
+            }
+            if (hasStaleRooms) {
+                backlog.listAllLimits().forEach(ShareLimit::recordStaleRoomRows);
+            }
+        }
+
+        /** Call it after the response to a report. Rooms are stale until every leader has replaced them, and what they had admitted fits. */
+        public void checkStaleRooms() {
+            hasStaleRooms = hasStaleRooms
+                    && !(activeStreams.stream().allMatch(stream -> stream.confirmedReportNumber > lastStaleReportNumber)
+                            && backlog.listAllLimits().stream()
+                                    .allMatch(limit -> fitsInLimit(
+                                            limit,
+                                            sumOtherStreams(limit, lastStaleReportNumber)
+                                                    .addSize(unreceivedSizes.getOrDefault(limit, BacklogSize.ZERO)))));
+        }
 
         /** A stream is active while the node has a shard in it. */
         public void setActive(boolean isActive) {
@@ -40,6 +83,11 @@ public final class NodeCredit {
         public void beginReport() {
             reportedSizes.clear();
             reportNumber = ++lastReportNumber;
+        }
+
+        /** Until a shard's first report, the leader uses the room of its former owner. */
+        void recordFirstRoom() {
+            backlog.invalidateRooms();
         }
 
         /** Returns the rows and bytes that the leader may add to {@code shard}, if it adds nothing to the node's other shards. */
@@ -124,12 +172,12 @@ public final class NodeCredit {
             return grants.stream()
                     .flatMap(grant -> backlog.listLimits(grant.getUsage()).stream())
                     .distinct()
-                    .allMatch(limit -> {
-                        BacklogSize othersSize = sumOtherStreams(limit, lastNumber);
-                        return BacklogSize.WRITTEN_UNITS.stream()
-                                .allMatch(unit ->
-                                        othersSize.getAmount(unit) <= Math.max(0, limit.computeAvailableAmount(unit)));
-                    });
+                    .allMatch(limit -> fitsInLimit(limit, sumOtherStreams(limit, lastNumber)));
+        }
+
+        private static boolean fitsInLimit(ShareLimit limit, BacklogSize size) {
+            return BacklogSize.WRITTEN_UNITS.stream()
+                    .allMatch(unit -> size.getAmount(unit) <= Math.max(0, limit.computeAvailableAmount(unit)));
         }
 
         /** Returns the most rows that the leader may have logged without a grant, beyond those that have arrived. */
@@ -143,6 +191,13 @@ public final class NodeCredit {
     private final Backlog backlog;
     private final Set<StreamCredit> activeStreams = new LinkedHashSet<>();
     private long lastReportNumber;
+    private long roomVersion;
+
+    /** The reports up to this one may precede {@link #roomVersion}. */
+    private long lastStaleReportNumber;
+
+    /** Whether rows may still arrive that were logged under the rooms of those reports, or of a former owner. */
+    private boolean hasStaleRooms;
 
     public NodeCredit(Backlog backlog) {
         this.backlog = backlog;

@@ -15,6 +15,7 @@ import java.util.Optional;
 public final class ShardHeadroom {
     private final HostContext context;
     private final OwnedShard shard;
+    private boolean hasReportedRoom;
 
     /** The rows of one record in this shard. Their size is estimated once, so their release equals their reservation. */
     public final class Grant {
@@ -57,6 +58,10 @@ public final class ShardHeadroom {
     /** Adds the shard's room to {@code position}, which is a part of the current report of {@code credit}. */
     public void addRoom(NodeCredit.StreamCredit credit, FetchPosition.Builder position) {
         ShardBacklog backlog = shard.getBacklog();
+        if (!hasReportedRoom) {
+            hasReportedRoom = true;
+            credit.recordFirstRoom();
+        }
         BacklogSize room = shard.getApplier().isBehind() || !backlog.acceptsRows()
                 ? BacklogSize.ZERO
                 : credit.computeRoom(backlog.getUsage());

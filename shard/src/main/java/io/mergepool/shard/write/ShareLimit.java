@@ -40,6 +40,7 @@ public final class ShareLimit {
     private boolean mayCapRise;
     private boolean hasInheritedBacklog;
     private boolean hasOversizedWrite;
+    private boolean hasStaleRoomRows;
 
     /** @param minMetadataBytes the minimum share of file metadata, which no merge frees */
     ShareLimit(List<Unit> units, BacklogSize limit, long minMetadataBytes) {
@@ -112,6 +113,11 @@ public final class ShareLimit {
         hasInheritedBacklog = true;
     }
 
+    /** Lowers the cap if the used amount exceeds the limit, as rows can make it that were logged under a room from before a takeover. */
+    void recordStaleRoomRows() {
+        hasStaleRoomRows = true;
+    }
+
     /** Lowers the cap for a write above its tenant's share, which must be added before the next judgement. */
     void recordOversizedWrite() {
         hasOversizedWrite = true;
@@ -155,19 +161,23 @@ public final class ShareLimit {
     }
 
     private void updateCap() {
-        if (mayCapRise || hasInheritedBacklog || hasOversizedWrite) {
+        if (mayCapRise || hasInheritedBacklog || hasOversizedWrite || hasStaleRoomRows) {
             setCap(BacklogSize.createSize(this::computeCap));
             mayCapRise = false;
             hasInheritedBacklog = false;
             hasOversizedWrite = false;
+            hasStaleRoomRows = false;
         }
     }
 
     /** Writes within the shares never lower the cap, so they cannot make room for each other. */
     private long computeCap(Unit unit) {
         long currentCap = cap.getAmount(unit);
-        boolean isExceeded =
-                hasOversizedWrite || (hasInheritedBacklog && total.getAmount(unit) > limit.getAmount(unit));
+        boolean isExceeded = hasOversizedWrite
+                || (hasInheritedBacklog && total.getAmount(unit) > limit.getAmount(unit))
+                || (hasStaleRoomRows
+                        && BacklogSize.WRITTEN_UNITS.contains(unit)
+                        && cappedTotal.getAmount(unit) > limit.getAmount(unit));
         if (isExceeded && unit != Unit.METADATA) {
             return computeLargestShare(unit);
         }
