@@ -78,6 +78,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [Reservations and usage in the bucket](pool-records.md)
 - [Which nodes the scheduler expects](expected-nodes.md)
 - [Each step of a job against slow, hung and damaged parts](job-step-faults.md)
+- [A node that only its peers can reach](pool-partition.md)
 - [Merges that outlive a partition drop](merges-across-drops.md)
 - [Staggered merges of key ranges](staggered-merges.md)
 - [Merges of runs yield while the store is slow](run-merge-throttle.md)

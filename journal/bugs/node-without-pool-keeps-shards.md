@@ -1,4 +1,4 @@
-# A node that is cut off only from the pool keeps its shards
+# A node that was cut off only from the pool kept its shards
 
 **Found by:** the authors, in [a run on real processes](../job-step-faults.md#runs-on-real-processes). It has no reproduction case.
 
@@ -6,6 +6,10 @@
 
 **Cause:** To that node the pool is down. It does not compare its connection with those of its peers.
 
-**Open.** Yielding the shards would need one more failure detector, and would put a full backlog into the peers' takeover reserve.
+**Fix:** It compares them through the probes that members already exchange, and leaves the member list as a node with slow uploads does. [The design](../pool-partition.md) has the conditions against flapping and against moves during an outage of the pool.
 
-**Test:** `PoolPartitionTest.nodeThatCannotReachSchedulerYieldsItsShards`, an expected failure.
+**Safety:** The decision changes only the member list. The shards move by the release and claim of a drain, so a wrong decision costs a move and no row.
+
+**Remains:** A node that reaches a scheduler, and that no executor reaches, keeps its shards. Only the scheduler knows of those failures.
+
+**Test:** `PoolPartitionTest.nodeThatCannotReachSchedulerYieldsItsShards`, which was an expected failure, and `PoolLinkMonitorTest`.

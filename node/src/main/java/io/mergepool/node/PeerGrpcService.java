@@ -108,11 +108,7 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
 
     @Override
     public void probe(Empty request, StreamObserver<ProbeResponse> observer) {
-        Futures.respondNow(
-                observer,
-                () -> ProbeResponse.newBuilder()
-                        .setHasShortLease(membership.hasShortLease())
-                        .build());
+        Futures.respondNow(observer, membership::createProbeResponse);
     }
 
     @Override

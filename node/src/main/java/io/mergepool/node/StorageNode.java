@@ -216,7 +216,7 @@ final class StorageNode implements Incarnation {
 
         catalogLog = new CatalogLog(catalog, host);
         catalogReconciler = new CatalogReconciler(catalog, catalogLog, peers, host);
-        membership = new Membership(self, catalog, peers, host);
+        membership = new Membership(self, catalog, peers, host, jobQueue::getContact);
         Tenants tenants = new Tenants(catalog, peers, catalogLog, catalogReconciler);
         Tables tables = new Tables(catalog, catalogLog, catalogReconciler, peers);
         tables.reserveSchemas(memory, host);

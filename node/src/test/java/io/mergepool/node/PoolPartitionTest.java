@@ -14,7 +14,6 @@ import io.mergepool.protocol.NodeDirective;
 import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.NodeUpdate;
 import io.mergepool.protocol.PoolServiceGrpc;
-import io.mergepool.testsupport.ExpectedFailure;
 import io.mergepool.testsupport.SlowTest;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -65,7 +64,6 @@ class PoolPartitionTest {
     }
 
     @Test
-    @ExpectedFailure("A node cannot distinguish its own partition from an outage of the pool")
     void nodeThatCannotReachSchedulerYieldsItsShards(@TempDir Path directory) throws Exception {
         FakeScheduler scheduler = new FakeScheduler();
         Server server = createServer().addService(scheduler).build().start();

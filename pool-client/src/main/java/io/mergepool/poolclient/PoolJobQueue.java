@@ -11,6 +11,7 @@ import io.mergepool.protocol.JobStatus;
 import io.mergepool.protocol.NodeDirective;
 import io.mergepool.protocol.NodeStatus;
 import io.mergepool.protocol.NodeUpdate;
+import io.mergepool.protocol.PoolContact;
 import io.mergepool.protocol.PoolServiceGrpc;
 import io.mergepool.protocol.TenantPolicy;
 import java.time.Duration;
@@ -42,6 +43,8 @@ public final class PoolJobQueue implements JobQueue, AutoCloseable {
     /** The delay between retry batches, which double in size, while the scheduler refuses none of them. */
     private static final Duration RETRY_BATCH_INTERVAL = Duration.ofMillis(100);
 
+    private record Answers(long firstNanos, long lastNanos, boolean isConnected) {}
+
     private final EventLoop loop;
     private final RandomGenerator random;
     private final String nodeAddress;
@@ -63,6 +66,7 @@ public final class PoolJobQueue implements JobQueue, AutoCloseable {
     private boolean isFlushScheduled;
     private boolean wasConnected;
     private boolean isStopping;
+    private volatile Answers answers;
 
     /**
      * @param nodeAddress HOST:PORT at which executors reach the node's JobService
@@ -79,6 +83,7 @@ public final class PoolJobQueue implements JobQueue, AutoCloseable {
         this.random = random;
         this.nodeAddress = nodeAddress;
         this.statusSupplier = statusSupplier;
+        this.answers = new Answers(loop.getNanoTime(), loop.getNanoTime(), false);
         this.link = new SchedulerLink<>(loop, random, endpoints, HEARTBEAT_INTERVAL, new NodePeer());
     }
 
@@ -175,6 +180,16 @@ public final class PoolJobQueue implements JobQueue, AutoCloseable {
                 }
             }
         });
+    }
+
+    /** Thread-safe. */
+    public PoolContact getContact() {
+        Answers latest = answers;
+        return PoolContact.newBuilder()
+                .setDurationMillis((latest.lastNanos() - latest.firstNanos()) / 1_000_000)
+                .setSilenceMillis((loop.getNanoTime() - latest.lastNanos()) / 1_000_000)
+                .setIsConnected(latest.isConnected())
+                .build();
     }
 
     /** Reports the node as draining at once. It may exit before the next heartbeat, and would then count as lost. */
@@ -343,6 +358,9 @@ public final class PoolJobQueue implements JobQueue, AutoCloseable {
 
         @Override
         public NodeUpdate createRegistration() {
+            // Before its first attempt, the node has not waited for an answer.
+            long lastNanos = streamCount == 0 ? loop.getNanoTime() : answers.lastNanos();
+            answers = new Answers(lastNanos, lastNanos, false);
             return NodeUpdate.newBuilder()
                     .setIsHeartbeat(true)
                     .setNodeAddress(nodeAddress)
@@ -366,7 +384,7 @@ public final class PoolJobQueue implements JobQueue, AutoCloseable {
 
         @Override
         public void handleConnection() {
-
+            answers = new Answers(loop.getNanoTime(), loop.getNanoTime(), true);
             changedJobIds.clear();
             NodeStatus status = statusSupplier.get();
             groupName = status.getGroupName();
@@ -395,6 +413,7 @@ public final class PoolJobQueue implements JobQueue, AutoCloseable {
 
         @Override
         public void handleDirective(NodeDirective directive) {
+            answers = new Answers(answers.firstNanos(), loop.getNanoTime(), true);
             maxOmittedHeartbeatCount = directive.getOmittedHeartbeatCount();
             if (directive.getRefusedJobIdsCount() > 0) {
                 deferJobs(directive);

@@ -44,7 +44,7 @@ final class Handover {
                         .allMatch(peer -> isWithinBound(own, peer));
     }
 
-    private static boolean isWithinBound(NodeStatus own, NodeStatus peer) {
+    static boolean isWithinBound(NodeStatus own, NodeStatus peer) {
         return own.getBacklogRowCount() + peer.getBacklogRowCount() <= MAX_BOUND_FRACTION * peer.getMaxBacklogRowCount()
                 && own.getBacklogBytes() + peer.getBacklogBytes() <= MAX_BOUND_FRACTION * peer.getMaxBacklogBytes();
     }

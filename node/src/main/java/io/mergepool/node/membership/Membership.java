@@ -11,6 +11,8 @@ import io.mergepool.node.routing.Peers;
 import io.mergepool.node.rpc.Futures;
 import io.mergepool.protocol.GroupCatalog;
 import io.mergepool.protocol.GroupMember;
+import io.mergepool.protocol.PoolContact;
+import io.mergepool.protocol.ProbeResponse;
 import io.mergepool.shard.ShardHost;
 import io.mergepool.shard.ownership.NodeMember;
 import java.security.SecureRandom;
@@ -23,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +52,8 @@ public final class Membership implements AutoCloseable {
     private final ShortLeasePolicy leasePolicy = new ShortLeasePolicy(System.nanoTime());
     private final LinkMonitor linkMonitor;
     private final FailureMonitor failureMonitor;
+    private final Supplier<PoolContact> getPoolContact;
+    private final PoolLinkMonitor poolLinkMonitor;
     private final IsolationDebouncer isolationDebouncer = new IsolationDebouncer();
     private final Semaphore wakeUps = new Semaphore(0);
     private final CompletableFuture<Void> drain = new CompletableFuture<>();
@@ -66,7 +71,8 @@ public final class Membership implements AutoCloseable {
 
     private long nextProbeNanos = System.nanoTime();
 
-    public Membership(GroupMember self, Catalog catalog, Peers peers, ShardHost host) {
+    public Membership(
+            GroupMember self, Catalog catalog, Peers peers, ShardHost host, Supplier<PoolContact> getPoolContact) {
         this.self = self;
         this.catalog = catalog;
         this.peers = peers;
@@ -74,7 +80,14 @@ public final class Membership implements AutoCloseable {
         this.reconciler = new ShardReconciler(catalog, peers, host);
         this.balancer = new ShardBalancer(self, catalog, peers, host, reconciler, wakeUps::release);
         this.reserveUpdater = new ReserveUpdater(self, peers, host, wakeUps::release);
-        this.probes = new ShortLeaseProbes(peers::sendProbe, System.nanoTime());
+        this.getPoolContact = getPoolContact;
+        this.poolLinkMonitor = new PoolLinkMonitor(self.getNodeId(), peers::readStatuses, System::nanoTime);
+        this.probes = new ShortLeaseProbes(
+                member -> peers.sendProbe(member).thenApply(response -> {
+                    poolLinkMonitor.recordContact(member.getNodeId(), response.getPoolContact());
+                    return response;
+                }),
+                System.nanoTime());
         this.linkMonitor = new LinkMonitor(probes::sendProbe);
         this.failureMonitor = new FailureMonitor(catalog, peers, host, linkMonitor, probes, wakeUps::release);
     }
@@ -115,8 +128,11 @@ public final class Membership implements AutoCloseable {
         return hasLeft;
     }
 
-    public boolean hasShortLease() {
-        return hasShortLease;
+    public ProbeResponse createProbeResponse() {
+        return ProbeResponse.newBuilder()
+                .setHasShortLease(hasShortLease)
+                .setPoolContact(getPoolContact.get())
+                .build();
     }
 
     /** Returns whether the node has served its share of the shards since it joined, and is not isolated now. */
@@ -241,9 +257,19 @@ public final class Membership implements AutoCloseable {
             }
             return true;
         }
+        poolLinkMonitor.updateDecision(
+                getPoolContact.get(),
+                host.getStatus(),
+                listConnectedNodeIds(catalog.getSnapshot()),
+                computeMinMemberCount());
         if (shouldYieldShards(catalog.getSnapshot())) {
             if (listNodeIds(catalog.getSnapshot()).contains(self.getNodeId())) {
-                LOGGER.warn("Leaving the member list while the uploads are slow: node={}", self.getNodeName());
+                LOGGER.warn(
+                        "Leaving the member list while {}: node={}",
+                        host.getStatus().getHasSlowUploads()
+                                ? "the uploads are slow"
+                                : "only other nodes reach the pool",
+                        self.getNodeName());
                 peers.publishUpdate((current, builder) -> {
                     if (shouldYieldShards(current)) {
                         removeMembers(builder, this::isSelf);
@@ -265,18 +291,26 @@ public final class Membership implements AutoCloseable {
         return false;
     }
 
-    /** At least half of the nodes stay members, so that an overload cannot move all shards to a few. */
     private boolean shouldYieldShards(CatalogSnapshot snapshot) {
-        return host.getStatus().getHasSlowUploads()
-                && 2
-                                * snapshot.getBrokenLinks().listConnectedMembers().stream()
-                                        .filter(member -> !isSelf(member))
-                                        .count()
-                        >= Math.max(
-                                1,
-                                host.getLiveNodes().stream()
-                                        .filter(node -> !node.isDraining())
-                                        .count());
+        Set<String> nodeIds = listConnectedNodeIds(snapshot);
+        return (host.getStatus().getHasSlowUploads() || poolLinkMonitor.shouldYieldShards(nodeIds))
+                && nodeIds.stream()
+                                .filter(nodeId -> !nodeId.equals(self.getNodeId()))
+                                .count()
+                        >= computeMinMemberCount();
+    }
+
+    /** At least half of the nodes stay members, so that an overload cannot move all shards to a few. */
+    private long computeMinMemberCount() {
+        long nodeCount =
+                host.getLiveNodes().stream().filter(node -> !node.isDraining()).count();
+        return Math.max(1, Math.ceilDiv(nodeCount, 2));
+    }
+
+    private static Set<String> listConnectedNodeIds(CatalogSnapshot snapshot) {
+        return snapshot.getBrokenLinks().listConnectedMembers().stream()
+                .map(GroupMember::getNodeId)
+                .collect(Collectors.toSet());
     }
 
     private void removeDeadMembers() {
