@@ -13,6 +13,7 @@ import io.mergepool.node.rpc.MessageFragments;
 import io.mergepool.node.rpc.NetworkThreads;
 import io.mergepool.node.rpc.ResponseStream;
 import io.mergepool.node.rpc.ShardErrors;
+import io.mergepool.poolclient.PoolJobQueue;
 import io.mergepool.protocol.CatalogReference;
 import io.mergepool.protocol.Empty;
 import io.mergepool.protocol.HandoverRequest;
@@ -44,6 +45,7 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
     private final Catalog catalog;
     private final CatalogLog catalogLog;
     private final Membership membership;
+    private final PoolJobQueue jobQueue;
     private final LongSupplier retentionClock;
     private final NetworkThreads networkThreads;
     private final Executor executor;
@@ -56,6 +58,7 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
             Catalog catalog,
             CatalogLog catalogLog,
             Membership membership,
+            PoolJobQueue jobQueue,
             LongSupplier retentionClock,
             NetworkThreads networkThreads,
             Executor executor) {
@@ -67,6 +70,7 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
         this.catalog = catalog;
         this.catalogLog = catalogLog;
         this.membership = membership;
+        this.jobQueue = jobQueue;
         this.retentionClock = retentionClock;
         this.networkThreads = networkThreads;
         this.executor = executor;
@@ -149,7 +153,8 @@ final class PeerGrpcService extends PeerServiceGrpc.PeerServiceImplBase {
                 observer,
                 () -> senderFence
                         .admitSender(sender)
-                        .thenComposeAsync(_ -> membership.drainNode(), executor)
+                        .thenComposeAsync(
+                                _ -> CompletableFuture.allOf(membership.drainNode(), jobQueue.announceStop()), executor)
                         .thenApply(_ -> Empty.getDefaultInstance()));
     }
 

@@ -285,6 +285,7 @@ final class StorageNode implements Incarnation {
                 catalog,
                 catalogLog,
                 membership,
+                jobQueue,
                 retentionClock,
                 networkThreads,
                 requestThreads);

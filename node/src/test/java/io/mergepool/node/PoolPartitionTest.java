@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** One node reaches its peer and the store, but not the scheduler. */
+/** What a node does without a scheduler's answers, and between its heartbeats. */
 @Timeout(180)
 @SlowTest
 class PoolPartitionTest {
@@ -40,6 +40,9 @@ class PoolPartitionTest {
     /** Answers every update, and assigns no job. */
     private static final class FakeScheduler extends PoolServiceGrpc.PoolServiceImplBase {
         final Set<String> connectedNodeNames = ConcurrentHashMap.newKeySet();
+        final Set<String> drainingNodeNames = ConcurrentHashMap.newKeySet();
+        /** Applies from a node's first status on. */
+        volatile int omittedHeartbeatCount;
 
         @Override
         public StreamObserver<NodeUpdate> connectNode(StreamObserver<NodeDirective> directives) {
@@ -49,7 +52,12 @@ class PoolPartitionTest {
                     if (update.hasStatus()) {
                         connectedNodeNames.add(update.getStatus().getNodeName());
                     }
-                    directives.onNext(NodeDirective.getDefaultInstance());
+                    if (update.getStatus().getIsDraining()) {
+                        drainingNodeNames.add(update.getStatus().getNodeName());
+                    }
+                    directives.onNext(NodeDirective.newBuilder()
+                            .setOmittedHeartbeatCount(update.hasStatus() ? omittedHeartbeatCount : 0)
+                            .build());
                 }
 
                 @Override
@@ -94,6 +102,26 @@ class PoolPartitionTest {
         } finally {
             server.shutdownNow();
             failingServer.shutdownNow();
+        }
+    }
+
+    @Test
+    void drainedNodeReportsThatWithoutHeartbeat(@TempDir Path directory) throws Exception {
+        FakeScheduler scheduler = new FakeScheduler();
+        scheduler.omittedHeartbeatCount = 1000;
+        Server server = createServer().addService(scheduler).build().start();
+        try (TestGroup group = new TestGroup(directory)) {
+            group.schedulerAddresses = List.of("127.0.0.1:" + server.getPort());
+            group.startNode("a");
+            group.startNode("b");
+            checkState(waitUntil(() -> scheduler.connectedNodeNames.contains("b"), SETUP_TIMEOUT));
+
+            group.drainNode("b");
+
+            waitUntil(() -> !scheduler.drainingNodeNames.isEmpty(), YIELD_TIMEOUT);
+            assertThat(scheduler.drainingNodeNames).containsExactly("b");
+        } finally {
+            server.shutdownNow();
         }
     }
 

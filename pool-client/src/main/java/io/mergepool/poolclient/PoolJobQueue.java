@@ -2,6 +2,7 @@ package io.mergepool.poolclient;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.ManagedChannel;
 import io.mergepool.common.EventLoop;
 import io.mergepool.common.JobQueue;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -192,14 +194,17 @@ public final class PoolJobQueue implements JobQueue, AutoCloseable {
                 .build();
     }
 
-    /** Reports the node as draining at once. It may exit before the next heartbeat, and would then count as lost. */
-    public void announceStop() {
-        loop.execute(() -> {
-            isStopping = true;
-            if (link.isConnected()) {
-                link.send(takeStatusUpdate().build());
-            }
-        });
+    /** Reports the node as draining at once. It may exit before the next heartbeat, and would then count as lost. Completes once that is sent or dropped. */
+    @CanIgnoreReturnValue
+    public CompletableFuture<Void> announceStop() {
+        return CompletableFuture.runAsync(
+                () -> {
+                    isStopping = true;
+                    if (link.isConnected()) {
+                        link.send(takeStatusUpdate().build());
+                    }
+                },
+                loop);
     }
 
     @Override
