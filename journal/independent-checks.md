@@ -30,9 +30,8 @@ Seen once or read, and not reproduced.
 - A quiet tenant's one-row writes were refused for backlog during another's large ingests with node faults. [Reproduced since, and rarer](bugs/takeover-stops-idle-tenant.md).
 - 150 `ADD COLUMN`s on 300 shards with a backlog raised it to twice the byte bound. [Explained](bugs/added-columns-raise-backlog.md) since.
 - One sample of `bench extremes` had 42% of the heap unreserved, 3 s after a `DROP TABLE`.
-- A paused node answered `SELECT 1` on an open connection after the leader had refused its token.
 - After a restore to a store without CRC32C checksums, each metadata read of an old base file may download the whole object.
-- A handover longer than 15 s may skip the grace period of SIGTERM. An aborted bulk commit deletes staged files that an executor may still read, which fails only an attempt of its own sort.
+- An aborted bulk commit deletes staged files that an executor may still read, which fails only an attempt of its own sort.
 - After a kill of all nodes under 1,200 retrying writers, with all roles on 6 cores, a tenant with ingests of 400 KB had its throughput back about 50 s after their restart, and one ingest took 94 s. The nodes needed about 21 s to join, and up to 25 s more to replay and resolve its shards. The leader also says "no node serves shard" for an owner that has not fetched for 0.5 s.
 - Beside a restarting peer, a slow node stopped writes for 12 to 15 s.
 - With heaps of 768 MiB and an overload, most rows bypassed the assemblers. No metric counts the records that they return.
@@ -43,12 +42,15 @@ Seen once or read, and not reproduced.
 - Cold bursts of 3,600 to 5,000 writers on the nodes' CPUs caused two needless leader changes, and stalled a quiet tenant for 7 to 11 s.
 - After a leader's kill, an `INSERT ... SELECT ... ORDER BY` with ties got 40001 without a conflict. [Fixed](bugs/tied-order-fails-transaction.md) since.
 - Once one node leads several streams, they move together at each failover, and are never spread again. A failover [now spreads them](bugs/streams-share-one-leader.md).
-- After a partition drop on a full store and a takeover, a query at an earlier position might miss the removed files.
 - A nested query of 4.6 KB on tables of 7 rows had a plan of 12,855 lines, and took 16 s on busy CPUs.
-- `substring(s FROM '7')` takes the text as a position, where PostgreSQL takes a pattern. An untyped NULL parameter beside intervals is refused.
 - A node that is cut off from the store and its peers, but not from the scheduler, may still have its backlog counted twice.
 - A product with a float parameter keeps only the documented 20 decimals, so `p * ?` with 1e-30 is 0, as in 0.4.0. With the literal `1e-30` it fails. The text `'-0.0'` loses its sign in a cast and in `COPY`.
 - Seed 1258 at 68f4a6a6 found the stream's record absent. Two bugs of the record's copy were fixed afterwards, but later traces differ.
+
+Two leads were settled by reading, and are no bugs:
+
+- `SELECT 1` with a rotated token, on a node that has just resumed. It reads neither a table nor the catalog, so the node's replica decides, until that has the rotation and closes the connection. Every other outcome is confirmed by the leader.
+- A query at a position before a partition drop on a full store, after a takeover. A new owner's history starts after its replay, so the query is restarted, as `ReadPositionTest` shows. Reading that code found [a loss](bugs/early-drop-loses-later-rows.md).
 
 ## Earlier reproductions
 

@@ -22,4 +22,6 @@ Its sequences were then lower than the first owner's. New rows got sequences bel
 
 **Cost:** One bit for each unflushed row up to the last one that was left out, in memory and, on a full store, in the manifest. Beyond 2^26 such rows a drop waits for its flush.
 
+**Why the simulation missed it:** It did not compare sequences, and rarely replaced an owner between an early drop and its flush. It now checks `STABLE_SEQUENCES`, and kills refused owners after a swap. With the rule removed, 2 of 474 negative seeds fail; with the check alone, it reported none of 400.
+
 **Test:** `StatementConflictTest.replaysWithoutFileThatWasDroppedInFullStore` fails without the fix. `FullStoreTest.keepsSequencesAfterDropOfFileThatHasMadeAnUnflushedRowLate` detects the rule's removal, and `keepsSequencesAfterFlushOfSomeRowsBeforeDrop` covers a partial flush.

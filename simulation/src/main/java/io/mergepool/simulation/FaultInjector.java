@@ -74,6 +74,9 @@ final class FaultInjector {
     /** Run soon after the next deletion of log objects. */
     private final List<Runnable> sweepHandlers = new ArrayList<>();
 
+    /** The nodes that are killed after their next manifest swap while the store refuses flushes. */
+    private final Set<String> refusedProcessNames = new HashSet<>();
+
     private long refusalEndNanos = Long.MIN_VALUE;
     private boolean isStopped;
 
@@ -328,10 +331,17 @@ final class FaultInjector {
                 && simulator.drawBoolean(0.4)) {
             simulator.loop.execute(requireNonNull(armedFaultsByName.remove(request.processName())));
         }
-        boolean isRefused = simulator.loop.getNanoTime() < refusalEndNanos
-                && request.operation() == SimulatedBucket.Operation.PUT
-                && request.key().endsWith(".delta")
-                && !SimulatedCluster.isStagedFile(request.key());
+        boolean isStoreFull =
+                simulator.loop.getNanoTime() < refusalEndNanos && request.operation() == SimulatedBucket.Operation.PUT;
+        if (isStoreFull && request.key().endsWith("/manifest") && refusedProcessNames.remove(request.processName())) {
+            // The swap may be an early partition drop, whose rows the next owner then replays.
+            simulator.loop.schedule(Duration.ofMillis(50), cluster.getNode(request.processName()).process::kill);
+        }
+        boolean isRefused =
+                isStoreFull && request.key().endsWith(".delta") && !SimulatedCluster.isStagedFile(request.key());
+        if (isRefused && simulator.drawBoolean(0.5)) {
+            refusedProcessNames.add(request.processName());
+        }
         return isRefused ? SimulatedBucket.Fault.REFUSE : SimulatedBucket.Fault.NONE;
     }
 

@@ -9,6 +9,8 @@ final class InvariantViolation extends AssertionError {
         ANSWERS_EQUAL_REFERENCE,
         /** Visibility recomputed from a manifest's files equals a replay of all delta files ever flushed. */
         FILES_EQUAL_REFERENCE,
+        /** Every owner of a shard gives a sequence to the same row, unless a bulk overlap has renumbered the rows. */
+        STABLE_SEQUENCES,
         /** The bitmaps that a node maintains equal those recomputed from its base files and in-memory rows. */
         BITMAPS_EQUAL_RECOMPUTED,
         /** A snapshot returns the same rows for as long as it is open. */

@@ -90,6 +90,7 @@ final class RandomScenario {
         cluster.mayUnloadShards = isSmallNode;
         logChecker = new LogChecker(simulator);
         cluster.bucket.addListener(logChecker);
+        cluster.bucket.addListener(new SequenceChecker(simulator));
         placement = new Placement(cluster, references);
     }
 

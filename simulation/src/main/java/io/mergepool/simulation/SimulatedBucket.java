@@ -65,6 +65,9 @@ final class SimulatedBucket {
         void handleWrite(String key, byte[] body);
 
         void handleDelete(String key);
+
+        /** Sees each unconditional PUT when it is sent, whether or not it is applied. */
+        default void handleUploadRequest(String key, ByteBuffer body) {}
     }
 
     static final Duration MAX_LANDING_DELAY = Duration.ofSeconds(15);
@@ -279,6 +282,7 @@ final class SimulatedBucket {
 
         @Override
         public CompletableFuture<Void> put(String key, ByteBuffer body, TransferClass smallUploadClass) {
+            listeners.forEach(listener -> listener.handleUploadRequest(key, body));
             return sendRequest(
                     Operation.PUT,
                     key,
