@@ -24,6 +24,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [Writes beside the preparation of a bulk commit](bulk-overlap.md)
 - [Seeds with frequent bulk commits](bulk-simulation.md)
 - [One queue for statements, transactions and bulk commits](write-queue.md)
+- [Claims on a tenant's memory share](memory-claims.md)
 - [Tenant catalogs in the log](catalog-in-the-log.md)
 - [Confirming the catalog replica](confirmed-catalog.md)
 - [ALTER TABLE without rewriting files](schema-changes.md)

@@ -1,6 +1,6 @@
 # A tenant's small writes starve its large ingests at its limits
 
-**Fixed for the backlog, open for the heap share.** Found by the authors.
+Found by the authors. It has no reproduction case.
 
 **Symptom.** One tenant offered more than the store's link of 200 Mbit/s carried, to three nodes with heaps of 1 GiB. In 80 s, 58 ingests of 4 MB were stored, one of 20 MB and none of 50 MB.
 
@@ -12,7 +12,8 @@ Neither limit had a queue: a refused write kept no claim, so smaller ones took w
 
 **Cost.** Small writes of that tenant are refused for the time of a merge and a retry, or for up to 5 s if the large one is abandoned.
 
-**Open.** The heap's share has no such claim, and none was tried: an ingest reserves its memory piece by piece, so its size is not known when it is refused.
-`MemoryManagerTest.admitsLargeIngestBesideSmallOnesThatRefillTheShare` is an expected failure.
+**Fix for memory.** A refusal at the heap's or the direct memory's share leaves a claim too (`ShareClaim`). New writes must leave it free, and the largest write and those that are collecting rows may use it.
+It only refuses reservations, before a write is sent, and admits nothing beyond the share. [memory-claims.md](../memory-claims.md) has the runs, the cost and the limits.
 
-**Test.** `BacklogTest.admitsLargeWriteBesideSmallOnesThatRefillTheShare` and `endsClaimOfRefusedWriteWithItsRetriesOrWithMerges`.
+**Test.** `BacklogTest.admitsLargeWriteBesideSmallOnesThatRefillTheShare` and `endsClaimOfRefusedWriteWithItsRetriesOrWithMerges`. For memory, `MemoryManagerTest.admitsLargeIngestBesideSmallOnesThatRefillTheShare`,
+`ShareClaimTest` and `ClaimedShareTest`.

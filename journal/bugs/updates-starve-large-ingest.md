@@ -8,6 +8,9 @@
 
 **Fix.** Statements neither refuse blind rows nor wait for them. A large statement had the same problem, and its priority now outlasts twice the wait that has cost it a conflict. See [the design](../write-queue.md).
 
-**Cost.** Statements on the table of such a large statement wait for the pool, for up to a minute without progress.
+**Cost.** Statements on the table of such a large statement [wait for the pool](small-statements-starve-large-statement.md).
+
+**One run of six did not reach the ingest.** The script first keeps the pool busy with three statements of 300 million values each, under the same query timeout of 100 s. On busy CPUs these exceed it, and the script then waits
+forever for their sort. On one shared CPU all three failed in that way. On about two CPUs, eight runs of eight passed, with an ingest of 17 to 18 s and no conflict, after 65 to 120 s of setup.
 
 **Test.** `bulkIngestCommitsBesidePointStatementsOnBusyPool` and `bulkStatementCommitsBesidePointStatementsOnBusyPool` in `WriteProgressTest`.

@@ -13,7 +13,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongConsumer;
@@ -56,7 +55,7 @@ public final class MemoryManager {
     private final @Nullable Consumer<MergepoolException> cancellationHandler;
 
     /** The bytes of this view's reservations, by pool. Empty unless this is the view of a request. */
-    private final Map<MemoryPool, AtomicLong> requestBytesByPool;
+    private final Map<MemoryPool, RequestBytes> requestBytesByPool;
 
     private final AtomicBoolean isArbitrationRequested = new AtomicBoolean();
 
@@ -76,14 +75,33 @@ public final class MemoryManager {
             LongSupplier measureDirectBytes,
             DoubleSupplier measureHeapUsage,
             Executor arbitrationExecutor) {
+        this(
+                heapCapacityBytes,
+                directCapacityBytes,
+                measureDirectBytes,
+                measureHeapUsage,
+                System::nanoTime,
+                arbitrationExecutor);
+    }
+
+    /** @param claimClock returns the nanoseconds by which a {@link ShareClaim} expires */
+    MemoryManager(
+            long heapCapacityBytes,
+            long directCapacityBytes,
+            LongSupplier measureDirectBytes,
+            DoubleSupplier measureHeapUsage,
+            LongSupplier claimClock,
+            Executor arbitrationExecutor) {
         this.measureHeapUsage = measureHeapUsage;
         this.headroom = new HeapHeadroom(
                 (double) heapCapacityBytes / HEAP_CAPACITY_FRACTION, measureHeapUsage, System::nanoTime);
-        this.heap = new MemoryPool("heap", heapCapacityBytes, () -> Long.MAX_VALUE, this::requestArbitration);
+        this.heap =
+                new MemoryPool("heap", heapCapacityBytes, () -> Long.MAX_VALUE, claimClock, this::requestArbitration);
         this.direct = new MemoryPool(
                 "direct",
                 directCapacityBytes,
                 () -> directCapacityBytes - measureDirectBytes.getAsLong(),
+                claimClock,
                 this::requestArbitration);
         this.arbitrationExecutor = arbitrationExecutor;
         this.caches = new CopyOnWriteArrayList<>();
@@ -100,7 +118,7 @@ public final class MemoryManager {
         this.caches = original.caches;
         this.cancellationHandler = cancellationHandler;
         this.requestBytesByPool = original.requestBytesByPool.isEmpty()
-                ? Map.of(heap, new AtomicLong(), direct, new AtomicLong())
+                ? Map.of(heap, new RequestBytes(), direct, new RequestBytes())
                 : original.requestBytesByPool;
     }
 
@@ -112,6 +130,14 @@ public final class MemoryManager {
     /** Like {@link #createRequestView}, and each reservation starts with {@code handler} as its cancellation handler. A view of a view is of the same request. */
     public MemoryManager withCancellationHandler(Consumer<MergepoolException> handler) {
         return new MemoryManager(this, handler);
+    }
+
+    /**
+     * Sets whether this view's request is a write between its first rows and its commit. It then leaves nothing free for a larger write,
+     * because each of its many reservations could be refused for that. Has no effect unless this is the view of a request.
+     */
+    public void setCollectsRows(boolean collectsRows) {
+        requestBytesByPool.values().forEach(request -> request.collectsRows = collectsRows);
     }
 
     /** Returns a manager of this JVM's heap and direct memory, with a thread of its own. Sets the soft heap limit unless the user has. */
@@ -169,7 +195,7 @@ public final class MemoryManager {
                 pool.getTenant(tenantName),
                 use,
                 Math.min(limitBytes, pool.getMaxShareBytes()),
-                Objects.requireNonNullElseGet(requestBytesByPool.get(pool), AtomicLong::new),
+                Objects.requireNonNullElseGet(requestBytesByPool.get(pool), RequestBytes::new),
                 null);
         if (cancellationHandler != null) {
             reservation.setCancellationHandler(cancellationHandler);

@@ -42,6 +42,7 @@ final class MemoryPool {
     volatile Consumer<String> refusalListener = _ -> {};
 
     private final LongSupplier measureFreeBytes;
+    private final LongSupplier nanoClock;
     private final Runnable requestArbitration;
     private final Map<String, TenantMemory> tenants = new ConcurrentHashMap<>();
     private final AtomicLong reservedBytes = new AtomicLong();
@@ -52,20 +53,26 @@ final class MemoryPool {
     private volatile long arbitratedBytes;
 
     /** @param measureFreeBytes limits the free memory where allocations can exceed their reservations */
-    MemoryPool(String name, long capacityBytes, LongSupplier measureFreeBytes, Runnable requestArbitration) {
+    MemoryPool(
+            String name,
+            long capacityBytes,
+            LongSupplier measureFreeBytes,
+            LongSupplier nanoClock,
+            Runnable requestArbitration) {
         if (capacityBytes <= 0) {
             throw new IllegalArgumentException(
                     "Expected a positive capacity: pool=%s, capacityBytes=%d".formatted(name, capacityBytes));
         }
         this.name = name;
         this.measureFreeBytes = measureFreeBytes;
+        this.nanoClock = nanoClock;
         this.capacityBytes = capacityBytes;
         this.stepBytes = capacityBytes / STEP_DIVISOR;
         this.requestArbitration = requestArbitration;
     }
 
     TenantMemory getTenant(String tenantName) {
-        return tenants.computeIfAbsent(tenantName, TenantMemory::new);
+        return tenants.computeIfAbsent(tenantName, _ -> new TenantMemory(tenantName, nanoClock));
     }
 
     Collection<TenantMemory> getTenants() {
@@ -113,16 +120,51 @@ final class MemoryPool {
                         && reservedBytes.get() - requestBytes - sumPermanentBytes() <= stepBytes);
     }
 
-    /** Adds {@code sizeBytes} to a request that holds {@code requestBytes}, unless that would take the tenant above its share. */
-    boolean tryAddBytes(TenantMemory tenant, MemoryUse use, long sizeBytes, long requestBytes) {
+    /**
+     * Adds {@code sizeBytes} to {@code requestBytes}, unless that would take the tenant above its share.
+     *
+     * @param yieldsToClaim whether the tenant's {@link ShareClaim} counts toward that share
+     */
+    boolean tryAddBytes(
+            TenantMemory tenant, MemoryUse use, long sizeBytes, RequestBytes requestBytes, boolean yieldsToClaim) {
+        long withheldBytes = yieldsToClaim ? tenant.claim.computeWithheldBytes(requestBytes, sizeBytes) : 0;
+        if (tryAddWithinShare(tenant, use, sizeBytes, withheldBytes, requestBytes.getBytes())) {
+            requestBytes.addBytes(sizeBytes);
+            if (yieldsToClaim) {
+                tenant.claim.recordGrowth(requestBytes);
+            }
+            return true;
+        }
+        long neededBytes = requestBytes.getBytes() + sizeBytes;
+        if (withheldBytes == 0
+                && neededBytes > getMaxSmallBytes()
+                && (use == MemoryUse.INGEST || use == MemoryUse.NETWORK)) {
+            tenant.claim.recordRefusal(neededBytes, computeAttainableBytes(tenant, use));
+        }
+        return false;
+    }
+
+    private long getMaxSmallBytes() {
+        return stepBytes / 4;
+    }
+
+    /** Returns what one request could reserve if the tenant released all its bytes of {@code use}. */
+    private long computeAttainableBytes(TenantMemory tenant, MemoryUse use) {
+        long usedBytes = tenant.getBytes(use);
+        long freeBytes = capacityBytes - reservedBytes.get() + usedBytes;
+        return (SHARE_TO_FREE_RATIO * freeBytes - (tenant.getShareBytes() - usedBytes)) / (SHARE_TO_FREE_RATIO + 1);
+    }
+
+    private boolean tryAddWithinShare(
+            TenantMemory tenant, MemoryUse use, long sizeBytes, long withheldBytes, long requestBytes) {
         while (true) {
             long currentBytes = reservedBytes.get();
             long shareBytes = tenant.getShareBytes() + sizeBytes;
-            long minFreeBytes = Math.ceilDiv(shareBytes, SHARE_TO_FREE_RATIO);
+            long minFreeBytes = Math.ceilDiv(shareBytes + withheldBytes, SHARE_TO_FREE_RATIO) + withheldBytes;
             boolean isWithinShare = capacityBytes - currentBytes - sizeBytes >= minFreeBytes
                     && hasMeasuredRoom(sizeBytes, minFreeBytes, requestBytes);
             // Bytes that cannot be refused may fill the pool. Small requests then use the memory outside it.
-            boolean isSmall = shareBytes <= stepBytes / 4
+            boolean isSmall = shareBytes <= getMaxSmallBytes()
                     && currentBytes + sizeBytes <= capacityBytes + capacityBytes / OVERCOMMIT_DIVISOR;
             if (!isSmall && !isWithinShare) {
                 return false;
@@ -150,8 +192,8 @@ final class MemoryPool {
     MergepoolException recordRefusal(TenantMemory tenant, long sizeBytes) {
         long shareBytes = tenant.getShareBytes();
         MergepoolException error = createError(
-                "Tenant %s is at its share of the storage node's %s memory: it holds %d bytes and needs %d more"
-                        .formatted(tenant.tenantName, name, shareBytes, sizeBytes));
+                "Tenant %s is at its share of the storage node's %s memory: it holds %d bytes%s and needs %d more"
+                        .formatted(tenant.tenantName, name, shareBytes, tenant.claim.describeClaim(), sizeBytes));
         refusalListener.accept(tenant.tenantName);
         minRefusedShareBytes.accumulateAndGet(shareBytes + sizeBytes, Math::min);
         requestArbitration.run();

@@ -2,7 +2,6 @@ package io.mergepool.memory;
 
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,13 +14,15 @@ public final class MemoryReservation implements AutoCloseable {
     private static final long MIN_GRANULE_BYTES = 1024;
     private static final int GRANULE_SHIFT = 6;
 
+    /** The messages and the planning of a query are smaller, so no claim refuses it. */
+    private static final long MIN_YIELDING_INGEST_BYTES = 1 << 20;
+
     private final MemoryPool pool;
     private final TenantMemory tenant;
     private final MemoryUse use;
     private final long limitBytes;
 
-    /** The bytes that the pool has granted to all reservations of the same request. */
-    private final AtomicLong requestBytes;
+    private final RequestBytes requestBytes;
 
     private final @Nullable MemoryReservation parent;
 
@@ -35,6 +36,7 @@ public final class MemoryReservation implements AutoCloseable {
     private long grantedBytes;
     private @Nullable Consumer<MergepoolException> cancellationHandler;
     private volatile long minCancellableBytes = 1;
+    private long minYieldingBytes;
     private volatile @Nullable MergepoolException cancellationError;
 
     MemoryReservation(
@@ -42,7 +44,7 @@ public final class MemoryReservation implements AutoCloseable {
             TenantMemory tenant,
             MemoryUse use,
             long limitBytes,
-            AtomicLong requestBytes,
+            RequestBytes requestBytes,
             @Nullable MemoryReservation parent) {
         this.pool = pool;
         this.tenant = tenant;
@@ -50,6 +52,7 @@ public final class MemoryReservation implements AutoCloseable {
         this.limitBytes = limitBytes;
         this.requestBytes = requestBytes;
         this.parent = parent;
+        this.minYieldingBytes = use == MemoryUse.INGEST ? MIN_YIELDING_INGEST_BYTES : Long.MAX_VALUE;
         this.root = parent == null ? this : parent.root;
     }
 
@@ -76,7 +79,7 @@ public final class MemoryReservation implements AutoCloseable {
                             .formatted(limitBytes, root.usedBytes, sizeBytes));
         }
         if (use.countsTowardShare) {
-            pool.checkRequestCanFit(requestBytes.get() + sizeBytes);
+            pool.checkRequestCanFit(requestBytes.getBytes() + sizeBytes);
         }
         throw pool.recordRefusal(tenant, sizeBytes);
     }
@@ -89,11 +92,11 @@ public final class MemoryReservation implements AutoCloseable {
             }
             long missingBytes = isOpen() ? roundUp(root.usedBytes + sizeBytes) - root.grantedBytes : 0;
             if (missingBytes > 0) {
-                if (!pool.tryAddBytes(tenant, use, missingBytes, requestBytes.get())) {
+                boolean yieldsToClaim = root.usedBytes + sizeBytes >= root.minYieldingBytes;
+                if (!pool.tryAddBytes(tenant, use, missingBytes, requestBytes, yieldsToClaim)) {
                     return false;
                 }
                 root.grantedBytes += missingBytes;
-                requestBytes.addAndGet(missingBytes);
             }
             addBytes(sizeBytes);
         }
@@ -155,7 +158,7 @@ public final class MemoryReservation implements AutoCloseable {
         long grantChangeBytes = roundUp(root.usedBytes) - root.grantedBytes;
         if (grantChangeBytes != 0) {
             root.grantedBytes += grantChangeBytes;
-            requestBytes.addAndGet(grantChangeBytes);
+            requestBytes.addBytes(grantChangeBytes);
             pool.addBytes(tenant, use, grantChangeBytes);
         }
     }
@@ -191,6 +194,13 @@ public final class MemoryReservation implements AutoCloseable {
     /** Exempts this reservation from cancellation while it holds less than {@code sizeBytes}. */
     public void setMinCancellableBytes(long sizeBytes) {
         root.minCancellableBytes = sizeBytes;
+    }
+
+    /** From {@code sizeBytes} on, this reservation leaves free what a larger, refused request of its tenant has claimed. */
+    public void setMinYieldingBytes(long sizeBytes) {
+        synchronized (root) {
+            root.minYieldingBytes = sizeBytes;
+        }
     }
 
     boolean isCancellable() {

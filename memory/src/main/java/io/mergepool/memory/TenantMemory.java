@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.LongSupplier;
 
 /** One tenant's bytes in one {@link MemoryPool}. Thread-safe. */
 final class TenantMemory {
@@ -14,11 +15,14 @@ final class TenantMemory {
     /** The open reservations that have a cancellation handler. */
     final Set<MemoryReservation> cancellableReservations = ConcurrentHashMap.newKeySet();
 
+    final ShareClaim claim;
+
     private final AtomicLongArray bytesByUse = new AtomicLongArray(MemoryUse.values().length);
     private final AtomicLong shareBytes = new AtomicLong();
 
-    TenantMemory(String tenantName) {
+    TenantMemory(String tenantName, LongSupplier nanoClock) {
         this.tenantName = tenantName;
+        this.claim = new ShareClaim(nanoClock);
     }
 
     @SuppressWarnings("EnumOrdinal")

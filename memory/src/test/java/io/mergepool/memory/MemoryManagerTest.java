@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
-import io.mergepool.testsupport.ExpectedFailure;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -66,7 +65,6 @@ class MemoryManagerTest {
     }
 
     @Test
-    @ExpectedFailure("A refused request keeps no claim to the memory that its tenant's other requests release")
     void admitsLargeIngestBesideSmallOnesThatRefillTheShare() {
         Queue<MemoryReservation> smallRequests = new ArrayDeque<>();
         boolean isAdmitted = false;

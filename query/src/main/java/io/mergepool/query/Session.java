@@ -32,6 +32,9 @@ public record Session(
     /** This much of a message leaves the direct memory at once. */
     private static final long FLOW_CONTROL_WINDOW_BYTES = 1 << 20;
 
+    /** A write of a few rows passes the claim of a larger one. */
+    private static final long MIN_YIELDING_WRITE_BYTES = 16 << 10;
+
     public String tenantName() {
         return caller.tenantName();
     }
@@ -56,6 +59,7 @@ public record Session(
             long sizeBytes, Supplier<CompletableFuture<T>> write) {
         List<MemoryReservation> copies =
                 List.of(createReservation(MemoryUse.INGEST), createReservation(MemoryUse.NETWORK));
+        copies.forEach(copy -> copy.setMinYieldingBytes(MIN_YIELDING_WRITE_BYTES));
         try {
             copies.getFirst().reserveBytes(sizeBytes);
             copies.getLast().reserveBytes(Math.max(0, sizeBytes - FLOW_CONTROL_WINDOW_BYTES));

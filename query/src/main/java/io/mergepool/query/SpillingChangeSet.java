@@ -29,6 +29,7 @@ final class SpillingChangeSet implements ChangeSet {
             }
         }
         delegate.addRows(table, rows);
+        session.memory().setCollectsRows(true);
     }
 
     @Override
@@ -53,11 +54,14 @@ final class SpillingChangeSet implements ChangeSet {
 
     @Override
     public CompletableFuture<CommitOutcome> commitChanges(@Nullable RequestId requestId, CommitRequest header) {
+        // A bulk commit still has to stage its buffers.
+        session.memory().setCollectsRows(!(delegate instanceof RecordChangeSet));
         return delegate.commitChanges(requestId, header);
     }
 
     @Override
     public void close() {
+        session.memory().setCollectsRows(false);
         delegate.close();
     }
 }

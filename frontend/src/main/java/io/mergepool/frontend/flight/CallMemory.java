@@ -49,6 +49,9 @@ public final class CallMemory extends ServerStreamTracer {
     private static final long MEDIUM_MESSAGE_BYTES = 12 << 20;
     private static final long LARGE_MESSAGE_BYTES = 28 << 20;
 
+    /** A smaller message of an upload passes the claim of a larger write. */
+    private static final long MIN_YIELDING_MESSAGE_BYTES = 64 << 10;
+
     /** Protobuf collects a large field in pieces and then joins them. */
     private static final int PARSED_COPY_COUNT = 2;
 
@@ -161,6 +164,10 @@ public final class CallMemory extends ServerStreamTracer {
                 request,
                 request.createReservation(tenantName, MemoryUse.INGEST),
                 request.createReservation(tenantName, MemoryUse.NETWORK));
+        if (!call.getMethodDescriptor().getType().clientSendsOneMessage()) {
+            // The other calls hold the results of queries.
+            reservations.direct.setMinYieldingBytes(MIN_YIELDING_MESSAGE_BYTES);
+        }
         return KEY.get().startCall(reservations, call, headers, next);
     }
 
