@@ -6,9 +6,11 @@
 
 **Cause:** `StatementRunner` took the run for [a rerun](sql-rerun-stops-at-earlier-query.md) because the producer had a higher batch number. That was of the previous day's script.
 
-**Fix:** It reads ahead to the next change, and asks the node whether that text is committed under its batch number. No call could tell that without running the statement, so the Flight action
+**Fix:** After a failed query it asks the node, for each change up to the producer's last, whether that text is committed under its batch number, and stops at the first that is not. No call could tell that without running the statement, so the Flight action
 `FindCommittedStatement` is new. A header would have been smaller, but a node of 0.4.0 would have ignored it and run the statement.
 
-**Limit:** The id of a query is not stored. Two scripts of one producer whose next change has the same text and number are a rerun of each other, in which that change is skipped too.
+**Wrong first version:** It checked only the next change. A second tester put a constant `CREATE TABLE IF NOT EXISTS` there, and lost the rows again.
+
+**Limit:** The text of a query is not stored. A script that has all the later changes of an earlier one of its producer, at the same numbers, is a rerun of it even if its queries differ.
 
 **Test:** `UserCommandsTest.otherScriptOfSameProducerStopsAtFailedQuery`.

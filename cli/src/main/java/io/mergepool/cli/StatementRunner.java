@@ -10,6 +10,7 @@ import io.mergepool.sql.parse.Token;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Reader;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.arrow.vector.types.pojo.Field;
@@ -17,47 +18,65 @@ import org.apache.arrow.vector.types.pojo.Field;
 /** Runs SQL statements under consecutive batch numbers and streams their results to the output. */
 record StatementRunner(
         MergepoolClient client, PrintWriter output, PrintWriter errors, String producerId, AtomicLong nextBatchNumber) {
+    private static final int READ_BUFFER_LENGTH = 8192;
+
     /** The errors that the later changes of a script can cause in its query. */
     private static final Set<ErrorCode> RERUN_ERROR_CODES =
             Set.of(ErrorCode.NOT_FOUND, ErrorCode.INVALID_ARGUMENT, ErrorCode.QUERY_LIMIT_EXCEEDED);
 
+    /** @param lastBatchNumber that of the producer's last change, which is above the query's */
+    private record SkippedQuery(MergepoolException error, long lastBatchNumber) {}
+
     /**
-     * Runs the statements in {@code script} in order and stops at the first error. The exception is a query whose next change is
-     * committed under its batch number, because an earlier run has then passed the query.
+     * Runs the statements in {@code script} in order and stops at the first error. It skips a failed query only in a rerun, in which
+     * every later change up to the producer's last is committed already. No new change runs until that is known.
      */
     void runScript(Reader script, OutputFormat format) throws IOException {
-        ScriptReader statements = new ScriptReader(script);
-        for (Statement statement = statements.readStatement();
-                statement != null;
-                statement = statements.readStatement()) {
-            try {
-                runStatement(statement, format);
-            } catch (MergepoolException error) {
-                if (!RERUN_ERROR_CODES.contains(error.getCode())
-                        || !isQuery(statement)
-                        || !isNextChangeCommitted(statements)) {
-                    throw error;
-                }
-                errors.println("Skipping the query on line %d, because an earlier run has made later changes: %s"
-                        .formatted(statement.lineNumber(), error.getMessage()));
+        StatementSplitter splitter = new StatementSplitter();
+        char[] buffer = new char[READ_BUFFER_LENGTH];
+        Optional<SkippedQuery> unconfirmedSkip = Optional.empty();
+        for (int length = 0; length >= 0; ) {
+            length = script.read(buffer);
+            for (Statement statement : length >= 0
+                    ? splitter.addText(new String(buffer, 0, length))
+                    : splitter.takeRemainder().stream().toList()) {
+                Optional<SkippedQuery> earlierSkip = unconfirmedSkip.filter(skip -> !confirmsRerun(statement, skip));
+                Optional<SkippedQuery> newSkip = runOrSkipStatement(statement, format);
+                unconfirmedSkip = earlierSkip.or(() -> newSkip);
             }
+        }
+        if (unconfirmedSkip.isPresent()) {
+            throw unconfirmedSkip.get().error();
         }
     }
 
-    /** Reads no further than the producer's last batch number, so a first run does not wait for input. */
-    private boolean isNextChangeCommitted(ScriptReader statements) throws IOException {
-        long firstBatchNumber = nextBatchNumber.get();
-        long lastBatchNumber = client.findLastBatchNumber(producerId).orElse(-1);
-        for (int index = 0; firstBatchNumber + index <= lastBatchNumber; index++) {
-            Statement statement = statements.peekStatement(index);
-            if (statement == null) {
-                return false;
-            }
-            if (!isQuery(statement)) {
-                return client.isStatementCommitted(producerId, firstBatchNumber + index, statement.sql());
-            }
+    /** Returns whether {@code statement} is the producer's last change. Throws the query's error if it is a new change. */
+    private boolean confirmsRerun(Statement statement, SkippedQuery skip) {
+        if (isQuery(statement)) {
+            return false;
         }
-        return false;
+        if (!client.isStatementCommitted(producerId, nextBatchNumber.get(), statement.sql())) {
+            throw skip.error();
+        }
+        return nextBatchNumber.get() == skip.lastBatchNumber();
+    }
+
+    private Optional<SkippedQuery> runOrSkipStatement(Statement statement, OutputFormat format) throws IOException {
+        long batchNumber = nextBatchNumber.get();
+        try {
+            runStatement(statement, format);
+            return Optional.empty();
+        } catch (MergepoolException error) {
+            long lastBatchNumber = RERUN_ERROR_CODES.contains(error.getCode()) && isQuery(statement)
+                    ? client.findLastBatchNumber(producerId).orElse(-1)
+                    : -1;
+            if (lastBatchNumber <= batchNumber) {
+                throw error;
+            }
+            errors.println("Skipping the query on line %d if an earlier run has made the later changes: %s"
+                    .formatted(statement.lineNumber(), error.getMessage()));
+            return Optional.of(new SkippedQuery(error, lastBatchNumber));
+        }
     }
 
     /** Ignores the keywords in quotes and comments. */

@@ -274,8 +274,8 @@ class UserCommandsTest {
         runScript
                 .apply("CREATE TABLE days (day INT PRIMARY KEY); INSERT INTO days VALUES (1)")
                 .requireOutput();
-        String template =
-                "SELECT 1 / count(*) FROM days WHERE day = %1$d; SELECT 'passed'; DELETE FROM days WHERE day < %1$d";
+        String template = "SELECT 1 / count(*) FROM days WHERE day = %1$d; DROP TABLE IF EXISTS notes;"
+                + " DELETE FROM days WHERE day < %1$d; SELECT 'passed'";
         runScript.apply(template.formatted(1)).requireOutput();
 
         CommandResult result = runScript.apply(template.formatted(2));
