@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.mergepool</groupId>
     <artifactId>mergepool-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>mergepool-format</artifactId>
   <description>Types, row batches, delta files and Parquet base files</description>

@@ -99,7 +99,7 @@ class StoredClusterTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 3, 4})
+    @ValueSource(ints = {2, 3, 4, 5})
     void opensBucketOfFormatVersion(int formatVersion) throws Exception {
         Map<String, byte[]> entries = readArchive(formatVersion);
         try (TestCluster cluster = createCluster()) {
@@ -121,10 +121,11 @@ class StoredClusterTest {
         }
     }
 
-    @Test
-    void keepsBulkCommitTableEditsAndRequestIdsOfFormatVersion4() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void keepsBulkCommitTableEditsAndRequestIds(int formatVersion) throws Exception {
         try (TestCluster cluster = createCluster()) {
-            startFromArchive(cluster, readArchive(4));
+            startFromArchive(cluster, readArchive(formatVersion));
 
             changeAccounts(cluster, "flushed");
             changeAccounts(cluster, "unflushed");

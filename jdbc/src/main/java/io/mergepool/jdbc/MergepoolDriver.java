@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MergepoolDriver implements Driver {
     static final int MAJOR_VERSION = 0;
-    static final int MINOR_VERSION = 4;
+    static final int MINOR_VERSION = 5;
     private static final String URL_PREFIX = "jdbc:mergepool:";
 
     private final Driver arrowDriver = new ArrowFlightJdbcDriver();
