@@ -42,3 +42,42 @@ No run had a wrong result, and none passed.
 Question: does the check pass on this version with power loss, which one machine cannot inject, and are the gaps of `b8cd3657` the
 product's or the busy machine's? Smallest cluster: one machine for each of the 11 servers and one for the clients, 40 cores in all, as in
 [the earlier runs](commit-log-at-scale.md#1-the-promise-check).
+
+The clients and 15 of the faults were those of `local_run.py`, with heaps of 1 GiB on nodes of 4 cores. Ten power losses replaced the six kills: each node and blob server in turn, one scheduler, the pool,
+and all servers. Faults began at fixed times, so **some left less than 15 s without a fault, and a few overlapped**. A slow link's rate was divided among its senders. The hosts took up to 75% of a machine's CPU time in single seconds.
+These are both runs. **Neither had a wrong or lost row,** or a server that stopped by itself.
+
+| Product | Checked rows | Seconds outside faults | Result |
+|---|---|---|---|
+| `b9e363cd` | 4,532,523 | 320 | **Failed on a merge gap of 452 s, which the script caused:** the monitor's commands refused a token file that every user could read, during all power losses. No write or query gap exceeded its limit |
+| `3b9dcae7` with the fixes `4271934e` and `33967472` | 5,694,160 | 436 | Passed |
+
+| Longest write and query gap, s | Limit | First run | Second run |
+|---|---|---|---|
+| No fault | 2 | 1.4, 1.5 | 1.6, 1.1 |
+| Blob server, scheduler, executor or pool, unless a node's fault overlapped | 2 | 1.5, 1.4 | 1.4, 0.6 |
+| A node's power loss | 15 | 3.5, 3.5 | 2.9, 4.3 |
+| Other faults of nodes | 15 | 7.1, 5.3 | 3.7, 7.6 |
+| Split group | 15 | 2.6, 9.9 | 8.5, 11.5 |
+| Slow store | 15 | 0.7, 1.5 | 7.9, 9.8 |
+| Power loss of all servers | 81 and 80 | 37.4, 37.9 | 43.0, 49.3 |
+
+The first run's gaps showed two causes that can exceed 2 s, and each then did in a measurement of its own: [drop markers](bugs/drop-markers-stall-starting-node.md) and
+[large records](bugs/large-record-stalls-small-writes.md). The gaps of `b8cd3657` fit them, but its logs were not kept.
+
+What remains:
+
+- The margin without a fault is small. The gap of 1.6 s came while two blob servers had 40% steal.
+- In the first run a leader with 40% steal and allocation stalls was replaced without a fault of its own, which took 2.5 s. Another node's fault had not ended, so the limit was 15 s.
+- The second run's gap under the slow store ended only with that fault. Each node could send 2.7 MiB/s, and two gave up their shards because of their slow uploads.
+- A blob server with 20 to 47% steal needed 33 s to start after its power loss, where others took about 10 s. It was not traced.
+
+## The SIGHUP of `b8cd3657`
+
+Its sender was not found, and it did not recur.
+
+| Guess | Verdict |
+|---|---|
+| The kernel, for an orphaned process group with a stopped member | No. The servers, the clients and the script share one group, and all would have got it. Nor is any process stopped during the last seven faults |
+| The product or one of its scripts | None sends that signal, and no native call of the product sends any |
+| Another program's signal to a stale process id | Possible, and not shown. That machine had 32,768 ids, which its load reused within minutes, and the id of any thread of a node addresses the whole process |
