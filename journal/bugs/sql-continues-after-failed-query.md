@@ -9,8 +9,9 @@
 **Fix:** After a failed query it asks the node, for each change up to the producer's last, whether that text is committed under its batch number, and stops at the first that is not. No call could tell that without running the statement, so the Flight action
 `FindCommittedStatement` is new. A header would have been smaller, but a node of 0.4.0 would have ignored it and run the statement.
 
-**Wrong first version:** It checked only the next change. A second tester put a constant `CREATE TABLE IF NOT EXISTS` there, and lost the rows again.
+**Wrong first version:** It checked only the next change. A second tester put a constant `CREATE TABLE IF NOT EXISTS` there, and lost the rows again. Checking all changes still let that happen if the previous day's run had ended after the constant one.
+So a query that `EXPLAIN` accepts, and that has therefore failed on its rows, is never skipped, as in 0.4.0.
 
-**Limit:** The text of a query is not stored. A script that has all the later changes of an earlier one of its producer, at the same numbers, is a rerun of it even if its queries differ.
+**Limit:** The text of a query is not stored. A script that has all the later changes of an earlier one of its producer, at the same numbers, is a rerun of it even if its queries differ, and passes one that names a missing table or column.
 
 **Test:** `UserCommandsTest.otherScriptOfSameProducerStopsAtFailedQuery`.

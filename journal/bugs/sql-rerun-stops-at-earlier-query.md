@@ -6,6 +6,6 @@
 
 **Cause:** `StatementRunner` repeats each query against the schema that later statements have changed.
 
-**Fix:** It skips, with a note, a failed query if the script's later changes, up to the producer's last, are committed under their batch numbers. The first version compared only batch numbers, and [lost rows](sql-continues-after-failed-query.md).
+**Fix:** It skips, with a note, a query that no longer fits the schema if the script's later changes, up to the producer's last, are committed under their batch numbers. The first version compared only batch numbers, and [lost rows](sql-continues-after-failed-query.md).
 
 **Test:** `UserCommandsTest.rerunOfScriptPassesQueryOfRenamedTable`.

@@ -20,15 +20,14 @@ record StatementRunner(
         MergepoolClient client, PrintWriter output, PrintWriter errors, String producerId, AtomicLong nextBatchNumber) {
     private static final int READ_BUFFER_LENGTH = 8192;
 
-    /** The errors that the later changes of a script can cause in its query. */
-    private static final Set<ErrorCode> RERUN_ERROR_CODES =
-            Set.of(ErrorCode.NOT_FOUND, ErrorCode.INVALID_ARGUMENT, ErrorCode.QUERY_LIMIT_EXCEEDED);
+    /** The errors of a query that does not fit the schema. */
+    private static final Set<ErrorCode> SCHEMA_ERROR_CODES = Set.of(ErrorCode.NOT_FOUND, ErrorCode.INVALID_ARGUMENT);
 
     /** @param lastBatchNumber that of the producer's last change, which is above the query's */
     private record SkippedQuery(MergepoolException error, long lastBatchNumber) {}
 
     /**
-     * Runs the statements in {@code script} in order and stops at the first error. It skips a failed query only in a rerun, in which
+     * Runs the statements in {@code script} in order and stops at the first error. It skips a query that does not fit the schema only in a rerun, in which
      * every later change up to the producer's last is committed already. No new change runs until that is known.
      */
     void runScript(Reader script, OutputFormat format) throws IOException {
@@ -67,15 +66,28 @@ record StatementRunner(
             runStatement(statement, format);
             return Optional.empty();
         } catch (MergepoolException error) {
-            long lastBatchNumber = RERUN_ERROR_CODES.contains(error.getCode()) && isQuery(statement)
+            long lastBatchNumber = SCHEMA_ERROR_CODES.contains(error.getCode()) && isQuery(statement)
                     ? client.findLastBatchNumber(producerId).orElse(-1)
                     : -1;
-            if (lastBatchNumber <= batchNumber) {
+            if (lastBatchNumber <= batchNumber || canPlanQuery(statement)) {
                 throw error;
             }
             errors.println("Skipping the query on line %d if an earlier run has made the later changes: %s"
                     .formatted(statement.lineNumber(), error.getMessage()));
             return Optional.of(new SkippedQuery(error, lastBatchNumber));
+        }
+    }
+
+    /** Such a query has failed on its rows, as a script's check does, so it is never skipped. */
+    private boolean canPlanQuery(Statement query) {
+        try {
+            var _ = client.queryRows("EXPLAIN " + query.sql());
+            return true;
+        } catch (MergepoolException error) {
+            if (!SCHEMA_ERROR_CODES.contains(error.getCode())) {
+                throw error;
+            }
+            return false;
         }
     }
 

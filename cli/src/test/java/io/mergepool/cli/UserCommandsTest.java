@@ -25,7 +25,7 @@ import java.sql.ResultSet;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.util.VectorSchemaRootAppender;
 import org.junit.jupiter.api.Test;
@@ -269,23 +269,25 @@ class UserCommandsTest {
     @Test
     void otherScriptOfSameProducerStopsAtFailedQuery() {
         String tenantName = cluster.createTenantWithOrders();
-        Function<String, CommandResult> runScript =
-                script -> cluster.runCommand("sql", "--tenant", tenantName, "--producer-id=p", "--format=csv", script);
+        cluster.runSql(tenantName, "CREATE TABLE days (day INT PRIMARY KEY); INSERT INTO days VALUES (1)");
+        BiFunction<String, String, CommandResult> runScript = (producerId, script) ->
+                cluster.runCommand("sql", "--tenant", tenantName, "--producer-id", producerId, script);
+        String constantChange = "; DROP TABLE IF EXISTS notes; ";
         runScript
-                .apply("CREATE TABLE days (day INT PRIMARY KEY); INSERT INTO days VALUES (1)")
+                .apply("complete", "SELECT day FROM days" + constantChange + "DELETE FROM days WHERE day < 1")
                 .requireOutput();
-        String template = "SELECT 1 / count(*) FROM days WHERE day = %1$d; DROP TABLE IF EXISTS notes;"
-                + " DELETE FROM days WHERE day < %1$d; SELECT 'passed'";
-        runScript.apply(template.formatted(1)).requireOutput();
+        runScript
+                .apply("interrupted", "SELECT 1 / count(*) FROM days WHERE day = 1" + constantChange)
+                .requireOutput();
 
-        CommandResult result = runScript.apply(template.formatted(2));
+        String deletion = constantChange + "DELETE FROM days WHERE day < 2";
+        CommandResult schemaFailure = runScript.apply("complete", "SELECT hour FROM days" + deletion);
+        CommandResult rowFailure =
+                runScript.apply("interrupted", "SELECT 1 / count(*) FROM days WHERE day = 2" + deletion);
 
-        assertThat(result.exitCode()).isOne();
-        assertThat(result.output()).doesNotContain("passed");
-        assertThat(runScript.apply("SELECT day FROM days").requireOutput()).containsIgnoringNewLines("day1");
-        // A later change makes the query of the first script fail, whose rerun must pass it.
-        runScript.apply("DELETE FROM days").requireOutput();
-        assertThat(runScript.apply(template.formatted(1)).requireOutput()).contains("passed");
+        assertThat(schemaFailure.exitCode()).isOne();
+        assertThat(rowFailure.exitCode()).isOne();
+        assertThat(cluster.runSql(tenantName, "SELECT day FROM days")).isEqualTo("day\n1\n");
     }
 
     @Test
