@@ -19,38 +19,53 @@ Each check was made by a model tester who had written none of the code, on real 
 | 9ef474eb | Clients, connectors, the operator's tools and upgrades | 2 | 1 | 2 | 2 |
 | 7c429480 | The fixes of partition drops, damaged shards, shared subplans and unread results | 0 | 0 | 0 | 0 |
 | Up to b8cd3657 | The queue of writes, the handover of the access history, error codes, short reads and backlog shares | 2 | 0 | 0 | 2 |
+| b9e363cd to ac040359 | The core, with 152,000 operations under 132 faults: expiry of tombstones and ids, a full store with handovers, and ingest storms of up to 1.1M rows/s | 1 | 0 | 0 | 1 |
+| b9e363cd | The pool, the dashboard, reservations, backup and restore, and merges of three minutes | 0 | 0 | 2 | 2 |
+| b9e363cd | The manual, SQL against PostgreSQL, drivers and `load`. It also found 13 false or incomplete sentences | 1 | 0 | 0 | 1 |
+| Up to 8a75fe2f | The fixes of early partition drops, handovers, ties, earlier loads and scripts | 1 | 0 | 0 | 1 |
 
 The second of those checks forced only about five faults under a short lease, and only read the write throttle, the Java client's changes and the blob server's. Neither had three blob servers or several streams.
-No check has yet covered the expiry of tombstones and request ids, which takes a day, the fixes of the pool's attempts and reservations, the dashboard's, or the isolation of a drained node.
+The simulation found one more [wrong answer](bugs/handover-revives-dropped-rows.md), which a tester then showed on real processes.
 
 ## Leads
 
 Seen once or read, and not reproduced.
 
-- A quiet tenant's one-row writes were refused for backlog during another's large ingests with node faults. [Reproduced since, and rarer](bugs/takeover-stops-idle-tenant.md).
-- 150 `ADD COLUMN`s on 300 shards with a backlog raised it to twice the byte bound. [Explained](bugs/added-columns-raise-backlog.md) since.
 - One sample of `bench extremes` had 42% of the heap unreserved, 3 s after a `DROP TABLE`.
 - After a restore to a store without CRC32C checksums, each metadata read of an old base file may download the whole object.
 - An aborted bulk commit deletes staged files that an executor may still read, which fails only an attempt of its own sort.
 - After a kill of all nodes under 1,200 retrying writers, with all roles on 6 cores, a tenant with ingests of 400 KB had its throughput back about 50 s after their restart, and one ingest took 94 s. The nodes needed about 21 s to join, and up to 25 s more to replay and resolve its shards. The leader also says "no node serves shard" for an owner that has not fetched for 0.5 s.
 - Beside a restarting peer, a slow node stopped writes for 12 to 15 s.
 - With heaps of 768 MiB and an overload, most rows bypassed the assemblers. No metric counts the records that they return.
-- Seed 301918 at b8cd3657 reports a read of a deleted delta file. The reader is a superseded prefetch, whose failure is only logged; the check exempts prefetches only until the node serves the shard. The check is unchanged.
-- Seed 304185 at b8cd3657 ends with an archive and slots of the log that were not deleted. It is not diagnosed.
 - In two runs, an executor or a node stopped gracefully without a signal from its script. The node's exit code was that of SIGHUP.
 - Seed 559 at da4b575e made no progress. Later traces differ.
 - Cold bursts of 3,600 to 5,000 writers on the nodes' CPUs caused two needless leader changes, and stalled a quiet tenant for 7 to 11 s.
-- After a leader's kill, an `INSERT ... SELECT ... ORDER BY` with ties got 40001 without a conflict. [Fixed](bugs/tied-order-fails-transaction.md) since.
-- Once one node leads several streams, they move together at each failover, and are never spread again. A failover [now spreads them](bugs/streams-share-one-leader.md).
 - A nested query of 4.6 KB on tables of 7 rows had a plan of 12,855 lines, and took 16 s on busy CPUs.
 - A node that is cut off from the store and its peers, but not from the scheduler, may still have its backlog counted twice.
 - A product with a float parameter keeps only the documented 20 decimals, so `p * ?` with 1e-30 is 0, as in 0.4.0. With the literal `1e-30` it fails. The text `'-0.0'` loses its sign in a cast and in `COPY`.
+- A feed was refused for 52 s in one overload with `ADD COLUMN` every 8 s, large writes and two pool slots. It did not repeat.
+- `table verify` of 1,000 shards took over 120 s on busy CPUs. A late `pool cap` might survive two failovers, and `pool unreserve` answers `NOT_FOUND` without fencing an unanswered `reserve`.
+- The completion of an interrupted `load` of 0.2.0 depends on that release's ledger, so one more rerun may store everything again once that has expired, 25 hours after the upgrade.
+- The rerun of an interrupted script cannot pass an outdated query if a longer script has used its producer id.
 - Seed 1258 at 68f4a6a6 found the stream's record absent. Two bugs of the record's copy were fixed afterwards, but later traces differ.
 
 Two leads were settled by reading, and are no bugs:
 
 - `SELECT 1` with a rotated token, on a node that has just resumed. It reads neither a table nor the catalog, so the node's replica decides, until that has the rotation and closes the connection. Every other outcome is confirmed by the leader.
 - A query at a position before a partition drop on a full store, after a takeover. A new owner's history starts after its replay, so the query is restarted, as `ReadPositionTest` shows. Reading that code found [a loss](bugs/early-drop-loses-later-rows.md).
+
+## The brief's failures with real merges
+
+At b9e363cd, on 4 busy CPUs, with executors that were throttled by signals. In each of three runs, 2% of the input changed, one result was installed, and no row differed from the reference. The longest single attempt took 120 s.
+
+| Rows of the job | Time over all attempts | Longest time that another tenant was below its share |
+|---|---|---|
+| 7.8M | 199 s | 0.8 s |
+| 7M | 181 s | 7 s |
+| 7M | 187 s | 4 s |
+
+In one run with 9,955 waiting jobs on 15 executors, two other tenants had their shares within 0.6 s. The pool then shrank to 6 busy executors without a missing input, and 56 checks were right.
+That script printed a failure, because its last `table verify` exceeded its timeout.
 
 ## Earlier reproductions
 
