@@ -224,3 +224,27 @@ Another model, which made none of these changes, judged them and the restoration
 | `BacklogTest`, `RandomScenarioTest` since c9f7edbc | The verdicts above hold. The rest is as strict: a new signature, a removed `@ExpectedFailure` (aba30cc0), added cases and more expected events |
 
 The review found one mistake in the product: since b8cd3657, a group's only member refused a write just below half of its bound while almost half was in use, but admitted a larger one. 8611b6da fixes it, with a case in `BacklogTest`.
+
+## From 8611b6da to 3d98a03c
+
+A model that made none of these changes judged them from their diffs. Added cases are not listed. No benchmark check, workload or file of `tools/promise-check` changed, and nothing became weaker.
+
+| Change | Verdict |
+|---|---|
+| 250da376, 26b36b9a, 61741925, 7ad61645, b9e69c36: an expected failure passes in each of `FullStoreTest`, `WriteProgressTest`, `BacklogIsolationTest`, `PoolPartitionTest` and `MemoryManagerTest` | As strict: each keeps its workload, limits and assertions, and the product changed. That of `MemoryManagerTest` also passed with a design that failed on real processes, so `ShareClaimTest` and `ClaimedShareTest` are needed beside it |
+| 7f00028b `AbortTest.assignsOnlySlotToWaitingTenant`, an expected failure, rewritten | Stricter: the slot must be assigned within 30 s instead of 120 s. What remains of the bug has a new expected failure |
+| 7f00028b `AbortTest` loses the case that a pool of one slot aborts nothing | As strict: that was the bug. `completesLongMergesOfMoreTenantsThanSlots` requires the progress that the case protected |
+| 250da376 `EARLY_DROP_KEEPS_SEQUENCES_OF_REPLAY` guards the new mechanism, and its test has another name | As strict: the test's body is unchanged |
+| bd1841f2 `FaultInjector` kills refused owners, and `STABLE_SEQUENCES` is new | Wider. The new draw changes only negative seeds with a refused flush. In 80 seeds, refused owners survived 19 of 48 swaps, so the former case remains |
+| 82039c97: cheaper `BucketChecker`, `BucketFileCache`, `InMemoryObjectStore` and `VirtualEventLoop` | As strict: no check is skipped, events and listings keep their order, and the product still gets copies |
+| 3b5c1f4e `RandomScenario`, `ScriptedCluster` | 3841f170 reverts that commit exactly, with its tests |
+| 8a75fe2f `UserCommandsTest.otherScriptOfSameProducerStopsAtFailedQuery` | Stricter: a change that both scripts share now precedes the one that differs |
+| `GracefulStopTest`, `PoolPartitionTest`'s scheduler, `EntryPoints`, `StoredClusterTest` | As strict: an extracted helper, a field whose default keeps the old answer, one more call and one more format version |
+
+The same model then worked on the three incomplete restorations of the previous section. That has had no review.
+
+| Check | State |
+|---|---|
+| `RETRY_LATER` for a read | **Restored:** no node of a scripted test may refuse one |
+| `LogChecker` | The two rows now apply to the sum of a shard's entries in a slot. They cannot apply to several slots, because a report renews such a credit without a change of the stored room |
+| `BacklogAudit` | **Still weaker than 0.3.0.** An allowance for each node needs the acknowledged rows of each shard, which the benchmark does not count |

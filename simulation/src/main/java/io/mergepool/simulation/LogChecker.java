@@ -1,5 +1,6 @@
 package io.mergepool.simulation;
 
+import io.mergepool.protocol.LogEntry;
 import io.mergepool.protocol.LogSection;
 import io.mergepool.protocol.LogSegment;
 import io.mergepool.protocol.LogSlot;
@@ -23,7 +24,7 @@ final class LogChecker implements SimulatedBucket.Listener {
     private final Simulator simulator;
     private final Map<String, LogSlot> uncheckedSlotsByKey = new HashMap<>();
     private final Map<StreamRecord, String> firstKeysByRecord = new HashMap<>();
-    /** The most rows that an entry without a grant may have. */
+    /** The most rows that the entries without a grant may have in one slot. */
     private final Map<ShardId, Long> maxRowCountsByShard = new HashMap<>();
 
     private StreamRecord previousRecord = StreamRecord.getDefaultInstance();
@@ -99,12 +100,13 @@ final class LogChecker implements SimulatedBucket.Listener {
         // Credit may be given and withdrawn within one slot.
         slot.getCreditsList().forEach(credit -> maxRowCountsByShard.put(credit.getShard(), Long.MAX_VALUE));
         for (LogSection section : slot.getSectionsList()) {
-            long maxRowCount = maxRowCountsByShard.getOrDefault(section.getShard(), 0L);
+            // Between slots, a report can renew the credit without a change of the stored room.
+            long rowCount = section.getEntriesList().stream()
+                    .filter(entry -> entry.getAttachment() == 0 && !entry.getHasGrant())
+                    .mapToLong(LogEntry::getRowCount)
+                    .sum();
             simulator.checkInvariant(
-                    section.getEntriesList().stream()
-                            .allMatch(entry -> entry.getAttachment() != 0
-                                    || entry.getHasGrant()
-                                    || entry.getRowCount() <= maxRowCount),
+                    rowCount <= maxRowCountsByShard.getOrDefault(section.getShard(), 0L),
                     Invariant.NO_APPEND_WITHOUT_CREDIT,
                     () -> getSlotKey(nextSlot));
         }

@@ -47,7 +47,7 @@ final class SimulatedCluster {
     Supplier<MemoryManager> memoryFactory = MemoryManager::createUnlimited;
 
     /** Whether the node of a name may have too little memory for its shards, and so refuse reads. */
-    Predicate<String> mayUnloadShards = _ -> true;
+    Predicate<String> mayUnloadShards = _ -> false;
 
     /** Applies to later claims. After a change, shards are in another stream, as after an upgrade from format version 3. */
     ToIntFunction<ShardId> homeStreams = _ -> 0;
