@@ -225,9 +225,9 @@ Another model, which made none of these changes, judged them and the restoration
 
 The review found one mistake in the product: since b8cd3657, a group's only member refused a write just below half of its bound while almost half was in use, but admitted a larger one. 8611b6da fixes it, with a case in `BacklogTest`.
 
-## From 8611b6da to 3d98a03c
+## From 8611b6da to d3fcd664
 
-A model that made none of these changes judged them from their diffs. Added cases are not listed. No benchmark check, workload or file of `tools/promise-check` changed, and nothing became weaker.
+A model that made none of these changes judged them from their diffs. Added cases are not listed. No benchmark check, workload or file of `tools/promise-check` changed.
 
 | Change | Verdict |
 |---|---|
@@ -239,6 +239,7 @@ A model that made none of these changes judged them from their diffs. Added case
 | 82039c97: cheaper `BucketChecker`, `BucketFileCache`, `InMemoryObjectStore` and `VirtualEventLoop` | As strict: no check is skipped, events and listings keep their order, and the product still gets copies |
 | 3b5c1f4e `RandomScenario`, `ScriptedCluster` | 3841f170 reverts that commit exactly, with its tests |
 | 8a75fe2f `UserCommandsTest.otherScriptOfSameProducerStopsAtFailedQuery` | Stricter: a change that both scripts share now precedes the one that differs |
+| b16262b7 the same test no longer requires a rerun to pass a query that fails on its rows | **Weaker** in that point, and it stays: skipping such a query [lost rows](bugs/sql-continues-after-failed-query.md), and was never released. The test now covers an interrupted earlier run too, and `rerunOfScriptPassesQueryOfRenamedTable` is unchanged |
 | `GracefulStopTest`, `PoolPartitionTest`'s scheduler, `EntryPoints`, `StoredClusterTest` | As strict: an extracted helper, a field whose default keeps the old answer, one more call and one more format version |
 
 The same model then worked on the three incomplete restorations of the previous section. That has had no review.
