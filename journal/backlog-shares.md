@@ -24,4 +24,4 @@ The same class also applies to the whole bound. Otherwise the space that the cap
 ## Limits
 
 - More than 16 tenants that arrive at a full node exceed the admission limit by their minimum shares, 0.012% each. At the bound they are refused.
-- A restart of a node that is already above its bound lowers the cap again, which frees up to 5.9% for the smaller tenants.
+- A restart of a node that is already above its bound lowers the cap again, which frees up to 5.9% for the smaller tenants. So does a shard that leaves and returns with its rows while the cap is lowered.

@@ -23,7 +23,7 @@ refused. Every tenant has a minimum share. [The design](../backlog-shares.md) ha
 2. A large write's first reservation. It counted beside those rows until its second judgement refused it, and other tenants were judged against the sum.
 3. An oversized write. It lowered the cap beside the rows that had yet to arrive, which count only during a judgement, so the cap rose again before they came.
 
-**Fix.** After a takeover, an oversized write, a change of the reserve or a shard's first report, the rooms are *stale* until every leader has confirmed a later report, and what it had logged fits. Rows that arrive meanwhile lower the cap if they exceed the limit.
+**Fix.** After a takeover, an oversized write, a change of the reserve or a shard's first report, the rooms are *stale* until every leader has confirmed a later report, and what it had logged fits. Rows that arrive meanwhile lower the cap if they exceed the limit by [more than minimum shares can](create-table-raises-admission-limit.md).
 Before any demand is judged, a pending reservation that takes its tenant above its share of a full limit is released. The answer to its report still judges it a second time, and otherwise its leader repeats the demand.
 The first version always restarted the judgement, so an oversized write was reserved and released in a loop until the other rows had arrived. Seed 2 showed that.
 

@@ -36,6 +36,9 @@ public final class ShareLimit {
     private BacklogSize total = BacklogSize.ZERO;
     private BacklogSize cappedTotal = BacklogSize.ZERO;
 
+    /** What the tenants held above the cap when it was last computed. */
+    private BacklogSize sizeAboveCap = BacklogSize.ZERO;
+
     // Why the cap must be computed again before its next use.
     private boolean mayCapRise;
     private boolean hasInheritedBacklog;
@@ -105,7 +108,8 @@ public final class ShareLimit {
         }
         total = total.addSize(change);
         cappedTotal = cappedTotal.addSize(next.limitSize(cap)).subtractSize(previous.limitSize(cap));
-        mayCapRise |= !cap.equals(maxShare) && !previous.limitSize(next).equals(previous);
+        mayCapRise |= !(cap.equals(maxShare) && sizeAboveCap.equals(BacklogSize.ZERO))
+                && !previous.limitSize(next).equals(previous);
     }
 
     /** Lowers the cap if the additions before the next judgement, which admission has not judged, exceed the limit. */
@@ -132,10 +136,16 @@ public final class ShareLimit {
     /** Returns the most that the tenants may add together, apart from minimum shares. Negative above the limit. */
     double computeAvailableAmount(Unit unit) {
         double freeAmount = (double) limit.getAmount(unit) - getUsedAmount(unit);
-        // Under a lowered cap, many tenants may leave less than the reserve.
-        return cap.getAmount(unit) < maxShare.getAmount(unit)
-                ? freeAmount
-                : freeAmount - MIN_SHARE_RESERVE_FRACTION * limit.getAmount(unit);
+        return freeAmount - computeMinShareReserve(unit);
+    }
+
+    /** Returns 0 under a lowered cap, where many tenants may leave less than the reserve. */
+    private double computeMinShareReserve(Unit unit) {
+        return cap.getAmount(unit) < maxShare.getAmount(unit) ? 0 : MIN_SHARE_RESERVE_FRACTION * limit.getAmount(unit);
+    }
+
+    private double computeMinShare(Unit unit) {
+        return unit == Unit.METADATA ? minMetadataBytes : MIN_SHARE_FRACTION * limit.getAmount(unit);
     }
 
     /** Returns what {@code tenant} may add. Negative above its share. Its unloaded shards count only against itself. */
@@ -144,7 +154,7 @@ public final class ShareLimit {
         double headroom = Math.min(
                 computeHeadroom(amount, (double) limit.getAmount(unit) - getUsedAmount(unit)),
                 computeAvailableAmount(unit));
-        double minShare = unit == Unit.METADATA ? minMetadataBytes : MIN_SHARE_FRACTION * limit.getAmount(unit);
+        double minShare = computeMinShare(unit);
         double minHeadroom = isBound
                 ? Math.min(minShare - amount, (double) limit.getAmount(unit) - getUsedAmount(unit))
                 : minShare - amount;
@@ -163,6 +173,7 @@ public final class ShareLimit {
     private void updateCap() {
         if (mayCapRise || hasInheritedBacklog || hasOversizedWrite || hasStaleRoomRows) {
             setCap(BacklogSize.createSize(this::computeCap));
+            sizeAboveCap = total.subtractSize(cappedTotal);
             mayCapRise = false;
             hasInheritedBacklog = false;
             hasOversizedWrite = false;
@@ -173,15 +184,30 @@ public final class ShareLimit {
     /** Writes within the shares never lower the cap, so they cannot make room for each other. */
     private long computeCap(Unit unit) {
         long currentCap = cap.getAmount(unit);
+        boolean isCapAtMaximum = currentCap == maxShare.getAmount(unit);
+        BacklogSize countedSize =
+                isCapAtMaximum ? cappedTotal.computeMaximum(total.subtractSize(sizeAboveCap)) : cappedTotal;
         boolean isExceeded = hasOversizedWrite
-                || (hasInheritedBacklog && total.getAmount(unit) > limit.getAmount(unit))
+                || (hasInheritedBacklog && exceedsAdmissibleAmount(countedSize, unit))
                 || (hasStaleRoomRows
                         && BacklogSize.WRITTEN_UNITS.contains(unit)
-                        && cappedTotal.getAmount(unit) > limit.getAmount(unit));
+                        && exceedsAdmissibleAmount(cappedTotal, unit));
         if (isExceeded && unit != Unit.METADATA) {
             return computeLargestShare(unit);
         }
-        return currentCap == maxShare.getAmount(unit) ? currentCap : Math.max(currentCap, computeLargestShare(unit));
+        return isCapAtMaximum ? currentCap : Math.max(currentCap, computeLargestShare(unit));
+    }
+
+    /** Returns whether {@code size} is more than writes can reach under the current cap: the limit, and the minimum shares beyond it. */
+    private boolean exceedsAdmissibleAmount(BacklogSize size, Unit unit) {
+        long excessAmount = size.getAmount(unit) - limit.getAmount(unit);
+        if (excessAmount <= 0 || isBound) {
+            return excessAmount > 0;
+        }
+        double minSharesAmount = sizesByTenant.values().stream()
+                .mapToDouble(tenantSize -> Math.min(tenantSize.getAmount(unit), computeMinShare(unit)))
+                .sum();
+        return excessAmount > minSharesAmount - computeMinShareReserve(unit);
     }
 
     /** Returns the share at which the tenants that exceed it would have been refused, beside the backlog of the others. */

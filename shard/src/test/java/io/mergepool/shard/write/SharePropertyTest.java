@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergepool.protocol.ShardId;
 import io.mergepool.shard.write.SuccessorBacklogs.ShardUsage;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -38,6 +39,8 @@ class SharePropertyTest {
         final long exposureLimit;
         final List<ShardUsage> shards;
         final ShardUsage idleShard;
+        final NodeCredit.StreamCredit credit;
+        int lateTenantCount;
         long nanoTime;
         long totalRowCount;
 
@@ -54,6 +57,8 @@ class SharePropertyTest {
                     .mapToObj(index -> backlog.addShard(createShardId(index % 3), backlog.getTenant("tenant" + index)))
                     .toList();
             idleShard = backlog.addShard(createShardId(0), backlog.getTenant("idle"));
+            credit = new NodeCredit(backlog).createStreamCredit();
+            credit.setActive(true);
         }
 
         ShardUsage selectShard() {
@@ -102,6 +107,44 @@ class SharePropertyTest {
             }
         }
 
+        /** Returns the shards of {@code tenantCount} new tenants, which fill their shares one after the other. */
+        List<ShardUsage> addFullTenants(int tenantCount) {
+            List<ShardUsage> added = new ArrayList<>();
+            for (int index = 0; index < tenantCount; index++) {
+                added.add(backlog.addShard(createShardId(index % 3), backlog.getTenant("late" + lateTenantCount++)));
+                fillShare(added.getLast());
+            }
+            return added;
+        }
+
+        /** Runs an event that leaves each tenant's rows as they are, and then handles a response of a leader. */
+        void runEventWithoutNewRows(ShardUsage shard, boolean isJudgedDuringMove) {
+            switch (random.nextInt(4)) {
+                // CREATE TABLE, or the reopening of a shard.
+                case 0 -> credit.recordFirstRoom();
+                // ADD COLUMN.
+                case 1 -> backlog.recordUnjudgedBacklog();
+                // The shard moves to another node and back.
+                case 2 -> {
+                    long rowCount = shard.getTenant().getSize().rowCount();
+                    addRows(shard, -rowCount);
+                    if (isJudgedDuringMove) {
+                        var _ = backlog.getFreeFraction();
+                    }
+                    addRows(shard, rowCount);
+                    backlog.recordUnjudgedBacklog();
+                    credit.recordFirstRoom();
+                }
+                // A new leader answers a report.
+                default -> {
+                    credit.beginReport();
+                    credit.confirmReport(List.of(), random.nextBoolean());
+                    credit.checkStaleRooms();
+                }
+            }
+            credit.recordReceivedRows();
+        }
+
         void assertIdleTenantWrites(long rowCount) {
             assertThat(tryWrite(idleShard, rowCount)).as("seed=%d", seed).isTrue();
             addRows(idleShard, -rowCount);
@@ -142,6 +185,35 @@ class SharePropertyTest {
         }
 
         assertThat(node.totalRowCount).isEqualTo(BOUND);
+    }
+
+    @Test
+    void admitsOnlyMinimumSharesAfterEventsWithoutNewRows() {
+        assertEventsAdmitOnlyMinimumShares(false);
+    }
+
+    @Test
+    void admitsOnlyMinimumSharesAfterTakeoverAndEventsWithoutNewRows() {
+        assertEventsAdmitOnlyMinimumShares(true);
+    }
+
+    private static void assertEventsAdmitOnlyMinimumShares(boolean hasTakeover) {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            Node node = new Node(seed);
+            if (hasTakeover) {
+                node.inheritRows(node.limit * 11 / 10);
+            }
+            List<ShardUsage> shards = node.addFullTenants(node.random.nextInt(60, 90));
+
+            for (int eventIndex = 0; eventIndex < 10; eventIndex++) {
+                long previousRowCount = node.totalRowCount;
+                // A judgement during a move raises a lowered cap, so the shard's return is a takeover.
+                node.runEventWithoutNewRows(shards.get(node.random.nextInt(shards.size())), !hasTakeover);
+                node.addFullTenants(3);
+
+                node.assertTotalIsAtMost(previousRowCount + 3 * node.limit / 8192);
+            }
+        }
     }
 
     @Test
