@@ -78,7 +78,8 @@ class PeerIdentityTest {
         String leasePrefix = BucketLayout.getLeasePrefix("default");
         String nodeId = original.store.list(leasePrefix).join().getFirst().key().substring(leasePrefix.length());
 
-        assertThat(sendProbe(nodeId, nodeId)).isEqualTo(ProbeResponse.getDefaultInstance());
+        assertThat(sendProbe(nodeId, nodeId).toBuilder().clearPoolContact().build())
+                .isEqualTo(ProbeResponse.getDefaultInstance());
         assertThatThrownBy(() -> sendProbe(nodeId, "a-0")).hasMessageContainingAll("UNAVAILABLE", "now belongs to");
         assertThatThrownBy(() -> sendProbe("b-0", nodeId)).hasMessageContainingAll("UNAVAILABLE", "has no lease");
     }
