@@ -1,6 +1,7 @@
 package io.mergepool.storage.scan;
 
 import io.mergepool.format.parquet.ColumnStatistics;
+import io.mergepool.format.vector.BytesVector;
 import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.protocol.ScalarValue;
 import io.mergepool.storage.ShardSnapshot;
@@ -27,6 +28,9 @@ final class FileScanner implements RowSource {
 
     /** A page whose values add up to more than this has a dictionary, which is not expanded, or one large row. */
     private static final int MAX_PAGE_BYTES = 4 << 20;
+
+    /** Each sparse read copies its strings. After this many bytes, the reads of one page share the whole page. */
+    private static final int MAX_COPIED_BYTES = 4 << 10;
 
     final BaseFile file;
     private final ShardSnapshot snapshot;
@@ -165,6 +169,7 @@ final class FileScanner implements RowSource {
         private final int pageIndex;
         private final boolean shouldCache;
         private @Nullable ColumnPage wholePage;
+        private long copiedBytes;
 
         LazyPage(int columnIndex, int pageIndex, boolean isSparse) {
             this.columnIndex = columnIndex;
@@ -194,7 +199,10 @@ final class FileScanner implements RowSource {
 
         @Override
         public ColumnVector gatherRows(int[] selection, int count, ScanBuffers target) {
-            boolean isSparse = wholePage == null && !shouldCache && count <= 2 * MAX_SPARSE_ROW_COUNT;
+            boolean isSparse = wholePage == null
+                    && !shouldCache
+                    && copiedBytes < MAX_COPIED_BYTES
+                    && count <= 2 * MAX_SPARSE_ROW_COUNT;
             for (int index = 1; isSparse && index < count; index++) {
                 isSparse = selection[index - 1] < selection[index];
             }
@@ -207,7 +215,9 @@ final class FileScanner implements RowSource {
             int pageStartRow = getPageStartRow(pageIndex);
             int[] rowIndexes = new int[count];
             Arrays.setAll(rowIndexes, index -> pageStartRow + selection[index]);
-            return readRows(columnIndex, rowIndexes, count);
+            ColumnVector vector = readRows(columnIndex, rowIndexes, count);
+            copiedBytes += vector instanceof BytesVector strings ? strings.data().length : 0;
+            return vector;
         }
     }
 
