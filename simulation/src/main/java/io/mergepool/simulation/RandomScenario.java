@@ -383,7 +383,7 @@ final class RandomScenario {
 
     private boolean retainsTombstones(ShardId shard) {
         Manifest manifest = cluster.bucketChecker.getManifest(shard);
-        return manifest.getSequenceExpiriesCount() > 0 || manifest.getTombstoneHoldSequence() > 0;
+        return manifest.getSequenceExpiriesCount() > 0 || manifest.getTombstoneHoldSequence() > 0 || manifest.hasBulk();
     }
 
     private void checkMergedShard(ReferenceShard reference) {
