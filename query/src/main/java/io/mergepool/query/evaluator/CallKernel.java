@@ -8,6 +8,7 @@ import io.mergepool.format.vector.ColumnVector;
 import io.mergepool.format.vector.LongVector;
 import io.mergepool.format.vector.Values;
 import io.mergepool.query.expression.Expression;
+import io.mergepool.query.expression.ScalarFunction;
 import io.mergepool.query.expression.ScalarFunctions;
 import io.mergepool.query.value.SqlValues;
 import io.mergepool.query.vector.Batch;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class CallKernel implements VectorExpression {
     private static final int MAX_REMEMBERED_ERROR_COUNT = 8;
+    /** The text of one row's arguments that needs no reservation, because a thread decodes one such row at a time. */
+    private static final int UNRESERVED_TEXT_BYTES = 4 << 20;
+
     private static final long[] POWERS_OF_TEN = LongStream.iterate(1, power -> 10 * power)
             .limit(ColumnType.MAX_LONG_PRECISION + 1)
             .toArray();
@@ -42,6 +46,7 @@ abstract class CallKernel implements VectorExpression {
     private final VectorExpression[] argumentKernels;
     private final ColumnVector[] argumentVectors;
     private final @Nullable RowErrors rowErrors;
+    private long coveredTextBytes = UNRESERVED_TEXT_BYTES;
 
     CallKernel(Expression.Call call, VectorCompiler compiler) {
         this.call = call;
@@ -98,6 +103,7 @@ abstract class CallKernel implements VectorExpression {
         @Nullable Object[] values = new Object[arguments.length];
         Map<List<@Nullable Object>, Integer> errorEntries = new HashMap<>();
         for (int rowIndex = 0; rowIndex < count; rowIndex++) {
+            reserveDecodedText(arguments, rowIndex);
             for (int index = 0; index < values.length; index++) {
                 Expression argument = call.arguments().get(index);
                 values[index] = argument instanceof Expression.Constant constant
@@ -120,6 +126,24 @@ abstract class CallKernel implements VectorExpression {
             }
         }
         return type.isBytes() ? bytesResult.getVector() : new LongVector(results, hasNull ? nulls : null);
+    }
+
+    /** Arguments may share one value's bytes, but each is decoded into its own string. Reserves for the largest row. */
+    private void reserveDecodedText(ColumnVector[] arguments, int rowIndex) {
+        long textBytes = 0;
+        for (int index = 0; index < arguments.length; index++) {
+            if (arguments[index] instanceof BytesVector strings
+                    && !(call.arguments().get(index) instanceof Expression.Constant)
+                    && !strings.isNull(rowIndex)) {
+                textBytes += strings.getEnd(rowIndex) - strings.getStart(rowIndex);
+            }
+        }
+        if (textBytes > coveredTextBytes) {
+            // A row key joins the strings in a growing builder, and copies that twice.
+            int copyCount = call.function() == ScalarFunction.ROW_KEY ? 5 : 1;
+            reserveBytes.accept((textBytes - coveredTextBytes) * Character.BYTES * copyCount);
+            coveredTextBytes = textBytes;
+        }
     }
 
     /**

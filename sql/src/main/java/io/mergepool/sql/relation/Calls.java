@@ -4,6 +4,7 @@ import io.mergepool.common.ErrorCode;
 import io.mergepool.common.MergepoolException;
 import io.mergepool.format.ColumnType;
 import io.mergepool.protocol.TypeKind;
+import io.mergepool.query.SqlLimits;
 import io.mergepool.query.expression.Expression;
 import io.mergepool.query.expression.Expression.Call;
 import io.mergepool.query.expression.Expression.Constant;
@@ -119,18 +120,36 @@ public final class Calls {
 
     /** Evaluates all parts of {@code expression}, which reads no column. */
     public static @Nullable Object evaluateConstant(Expression expression) {
+        return evaluateConstant(expression, 0);
+    }
+
+    /** @param heldTextLength of the computed arguments that the enclosing calls hold meanwhile */
+    private static @Nullable Object evaluateConstant(Expression expression, long heldTextLength) {
         if (!(expression instanceof Call call)) {
             return ((Constant) expression).value();
         }
-        @Nullable Object[] arguments = evaluateConstants(call.arguments());
+        @Nullable Object[] arguments = evaluateConstants(call.arguments(), heldTextLength);
         PlanningTimer.checkActive();
         return ScalarFunctions.evaluateCall(call, arguments);
     }
 
     public static @Nullable Object[] evaluateConstants(List<Expression> expressions) {
+        return evaluateConstants(expressions, 0);
+    }
+
+    private static @Nullable Object[] evaluateConstants(List<Expression> expressions, long heldTextLength) {
         @Nullable Object[] values = new Object[expressions.size()];
+        long textLength = heldTextLength;
         for (int index = 0; index < values.length; index++) {
-            values[index] = evaluateConstant(expressions.get(index));
+            values[index] = evaluateConstant(expressions.get(index), textLength);
+            textLength +=
+                    expressions.get(index) instanceof Call && values[index] instanceof String text ? text.length() : 0;
+            if (textLength > SqlLimits.MAX_WRITE_BYTES) {
+                throw new MergepoolException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "An expression of constants computes more than the limit of %d characters of text at once"
+                                .formatted(SqlLimits.MAX_WRITE_BYTES));
+            }
         }
         return values;
     }
