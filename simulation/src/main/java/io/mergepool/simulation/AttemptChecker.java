@@ -27,7 +27,7 @@ import java.util.stream.Collectors;
 
 /** Records what owners answer to executors, and checks those answers and the installs that follow. */
 final class AttemptChecker {
-    private record AcceptedResult(Set<String> inputNames, List<FileMetadata> outputs) {}
+    private record AcceptedResult(long epoch, Set<String> inputNames, List<FileMetadata> outputs) {}
 
     private final SimulatedCluster cluster;
     private final Simulator simulator;
@@ -129,6 +129,7 @@ final class AttemptChecker {
         if (response.getIsAccepted() && request.getOutcome() == ReportAttemptRequest.Outcome.COMPLETED) {
             completedJobIds.add(token.getJobId());
             uninstalledResults.add(new AcceptedResult(
+                    token.getEpoch(),
                     getNames(requireNonNull(latestGrantsByJobId.get(token.getJobId()))
                             .getSpecification()
                             .getInputsList()),
@@ -139,10 +140,14 @@ final class AttemptChecker {
     /**
      * Checks that a swap exchanged exactly the inputs of accepted results for their outputs, and returns how many.
      *
+     * @param epoch that of the replaced manifest. A former owner may still accept a result, but cannot install it
      * @param isDropped tests whether the partition drops of the swap may remove a file, which may be an output
      */
     int checkInstalls(
-            List<FileMetadata> removedFiles, List<FileMetadata> addedFiles, Predicate<FileMetadata> isDropped) {
+            long epoch,
+            List<FileMetadata> removedFiles,
+            List<FileMetadata> addedFiles,
+            Predicate<FileMetadata> isDropped) {
         Set<String> removedNames = getNames(removedFiles);
         Set<String> addedNames = getNames(addedFiles.stream()
                 .filter(file -> file.getKind() == FileKind.BASE)
@@ -150,7 +155,8 @@ final class AttemptChecker {
         int installCount = 0;
         for (AcceptedResult result : List.copyOf(uninstalledResults.reversed())) {
             Set<String> liveInputNames = Sets.difference(result.inputNames(), droppedNames);
-            if (!liveInputNames.isEmpty()
+            if (result.epoch() == epoch
+                    && !liveInputNames.isEmpty()
                     && removedNames.containsAll(liveInputNames)
                     && result.outputs().stream()
                             .allMatch(output -> addedNames.contains(output.getName()) || isDropped.test(output))) {

@@ -312,6 +312,7 @@ final class BucketChecker implements SimulatedBucket.Listener {
             added.removeIf(file -> markedNames.contains(file.getName()));
         }
         long flushedSequence = history.manifest.getFlushedSequence();
+        long previousEpoch = history.manifest.getEpoch();
         Set<String> bulkNames = KeyRanges.getNames(history.manifest.getBulk().getSortedFilesList());
         bulkNames.addAll(KeyRanges.getNames(history.manifest.getBulk().getRepeatedFilesList()));
         LedgerStates.listRunNames(history.manifest.getLedger()).forEach(liveNames::remove);
@@ -371,7 +372,7 @@ final class BucketChecker implements SimulatedBucket.Listener {
                 }
             }
             installCount += cluster.attemptChecker.checkInstalls(
-                    removed, added, file -> hasOnlyDroppedRows(manifest, file, droppedRanges));
+                    previousEpoch, removed, added, file -> hasOnlyDroppedRows(manifest, file, droppedRanges));
             checkFiles(history, FileMetadata.getDefaultInstance());
             if (manifest.hasVisibility()) {
                 checkFiles(history, manifest.getVisibility());
