@@ -157,6 +157,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 - [What offloading buys](offloading.md)
 - [ClickHouse on the flash sale](clickhouse-ingest.md)
 - [Runs of the promise check](promise-check-runs.md)
+- [The pool's runs for 0.5.0](pool-runs-0.5.0.md)
 
 ## Designs that were replaced
 
