@@ -45,7 +45,7 @@ product's or the busy machine's? Smallest cluster: one machine for each of the 1
 
 The clients and 15 of the faults were those of `local_run.py`, with heaps of 1 GiB on nodes of 4 cores. Ten power losses replaced the six kills: each node and blob server in turn, one scheduler, the pool,
 and all servers. Faults began at fixed times, so **some left less than 15 s without a fault, and a few overlapped**. A slow link's rate was divided among its senders. The hosts took up to 75% of a machine's CPU time in single seconds.
-These are both runs. **Neither had a wrong or lost row,** or a server that stopped by itself.
+These are the first two runs. **Neither had a wrong or lost row,** or a server that stopped by itself.
 
 | Product | Checked rows | Seconds outside faults | Result |
 |---|---|---|---|
@@ -71,6 +71,36 @@ What remains:
 - In the first run a leader with 40% steal and allocation stalls was replaced without a fault of its own, which took 2.5 s. Another node's fault had not ended, so the limit was 15 s.
 - The second run's gap under the slow store ended only with that fault. Each node could send 2.7 MiB/s, and two gave up their shards because of their slow uploads.
 - A blob server with 20 to 47% steal needed 33 s to start after its power loss, where others took about 10 s. It was not traced.
+
+## On separate machines, at `754c9a90`
+
+The same check on 12 new machines, run once. It preceded two last fixes of memory use in queries, `ab73f78f` and `3c2b3bd9`.
+
+**It failed on four gaps above the limit of 2 s.** No row was wrong or lost, in 6,190,680 checked rows and 497,925 answered requests, and all servers were healthy at the end. 479 s were outside the 25 faults.
+
+The second blob server had 44% steal over the whole run, and the other servers 2 to 13%. It had 40 to 90% during each of the four gaps, and in three of them it was one of only two blob servers.
+That is the likely common cause, but no run isolated it, and it does not make this run a pass.
+
+| Gap | When | What the logs show |
+|---|---|---|
+| Writes, 2.5 s | Without a fault, 19 s after the clients' start | No warning and no change of leader. All three open writes returned together, and a node then left the short lease. The nodes' CPUs were at least 65% busy. **The cause was not found** |
+| Queries, 3.7 s | 20 s into the blob leader's inbound partition | A shard of the probed table was handed over just as the second blob server, with up to 90% steal, missed its heartbeats for 0.8 s. The store had no quorum, and refused that shard's manifest and the nodes' lease renewals |
+| Writes, 2.2 s | 4 s after the blob leader's power loss | A new leader existed after 0.8 s, but the two remaining servers then missed each other's heartbeats. Nothing was logged during the gap itself |
+| Queries, 2.1 s | 5 s after the same power loss | A node released a shard of the probed table, and served it again itself 1.7 s later. This fits a [handover](../docs/internals/ownership.md) to a restarted node that did not claim the shard within 3 s; the logs do not confirm it |
+
+So both query gaps came while a shard of the probed table changed its epoch on a slow store, which is where a fix would start.
+
+| Longest write and query gap, s | Limit | Result |
+|---|---|---|
+| No fault | 2 | **2.5**, 1.8 |
+| Blob server, scheduler, executor or pool, unless a node's fault overlapped | 2 | **2.2, 3.7** |
+| A node's power loss | 15 | 4.4, 4.8 |
+| Other faults of nodes, except the one that overlapped the split | 15 | 4.9, 6.8 |
+| Split group | 15 | 3.2, 11.9 |
+| Slow store | 15 | 9.9, 7.7 |
+| Power loss of all servers | 81 | 70.6, 72.3 |
+
+After the power loss of all servers, the blob servers took 16, 24 and 42 s to start, and the first two waited for the third, which was again the one with the most steal. Writes resumed 8 s after the store had a leader.
 
 ## The SIGHUP of `b8cd3657`
 
