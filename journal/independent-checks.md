@@ -23,6 +23,8 @@ Each check was made by a model tester who had written none of the code, on real 
 | b9e363cd | The pool, the dashboard, reservations, backup and restore, and merges of three minutes | 0 | 0 | 2 | 2 |
 | b9e363cd | The manual, SQL against PostgreSQL, drivers and `load`. It also found 13 false or incomplete sentences | 1 | 0 | 0 | 1 |
 | Up to 8a75fe2f | The fixes of early partition drops, handovers, ties, earlier loads and scripts | 1 | 0 | 0 | 1 |
+| da10bb92 | The fixes of large records, drop markers, backlog shares and nodes without the pool | 0 | 0 | 1 | 1 |
+| ab73f78f | [The last check](#the-last-check), and the last fixes. Its three finds each ended a node | 0 | 0 | 3 | 0 |
 
 The second of those checks forced only about five faults under a short lease, and only read the write throttle, the Java client's changes and the blob server's. Neither had three blob servers or several streams.
 The simulation found one more [wrong answer](bugs/handover-revives-dropped-rows.md), which a tester then showed on real processes.
@@ -54,6 +56,21 @@ Two leads were settled by reading, and are no bugs:
 - `SELECT 1` with a rotated token, on a node that has just resumed. It reads neither a table nor the catalog, so the node's replica decides, until that has the rotation and closes the connection. Every other outcome is confirmed by the leader.
 - A query at a position before a partition drop on a full store, after a takeover. A new owner's history starts after its replay, so the query is restarted, as `ReadPositionTest` shows. Reading that code found [a loss](bugs/early-drop-loses-later-rows.md).
 
+## The last check
+
+At ab73f78f, on 8 reserved CPUs, once each. Only the fix of its own finds, 3c2b3bd9, changed the product afterwards. No record had a violation.
+
+| Record | Operations | Faults | Longest gap of writes, queries and merges, s |
+|---|---|---|---|
+| Mixed faults | 20,357 | 13 | 1.4, 3.4, 11 |
+| Expiry, with clock steps | 14,076 | 23 | 4.1, 8.4, 28 |
+| A store that was full for up to 47 s | 18,509 | 4 | 41.4, 2.7, 47 |
+| Peak ingest | 49,272 | 4 | 2.9, 3.8, 15 |
+
+Where the limit is 2 s, the longest gap was 0.73 s. In an ingest storm, the slowest write of the quiet tenant took 3.4 s, and that of the busy one 39 s.
+
+It did not cover installs and fencing as such, the 10% promise, fair shares, most of SQL, the Java client, `load`, security, backups, upgrades, power loss or Kubernetes.
+
 ## The brief's failures with real merges
 
 At b9e363cd, on 4 busy CPUs, with executors that were throttled by signals. In each of three runs, 2% of the input changed, one result was installed, and no row differed from the reference. The longest single attempt took 120 s.
@@ -73,3 +90,10 @@ At 18102d4c, 117 scripts for bugs of earlier releases ran once each, and 112 pas
 cannot find values in the cache, whose index blocks are now masked; a copy that unmasks them passes. The ten scripts for the unchanged blob service did not run.
 
 At f2b545fc, the 62 scripts for the losses, wrong answers, leaks and crashes of 0.4.0 ran once more, and all passed. Each had passed three times in a row after its own fix.
+
+For 0.5.0, all 225 scripts ran once, on busy CPUs, and **219 passed**.
+
+| Scripts | Commit | Passed | Others |
+|---|---|---|---|
+| 127 for earlier releases | 3d98a03c | 122 | The same five ended in an error, and none showed its bug |
+| 98 for 0.4.0 | ab73f78f | 97 | `v4_limits/conflicting_updates_stall_log_leader` failed on a query gap of 4.6 s (limit 2). Alone on 8 reserved CPUs at 4c405ee6 it passed, with 1.5 s for writes and 1.1 s for queries |

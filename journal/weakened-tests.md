@@ -249,3 +249,13 @@ The same model then worked on the three incomplete restorations of the previous 
 | `RETRY_LATER` for a read | **Restored:** no node of a scripted test may refuse one |
 | `LogChecker` | The two rows now apply to the sum of a shard's entries in a slot. They cannot apply to several slots, because a report renews such a credit without a change of the stored room |
 | `BacklogAudit` | **Still weaker than 0.3.0.** An allowance for each node needs the acknowledged rows of each shard, which the benchmark does not count |
+
+## Up to 4c405ee6
+
+Reviewed by reading, by a model tester who wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| `PeerIdentityTest` ignores a probe's `pool_contact` | Not weaker in substance: both refusals and the other fields are still asserted, and that field depends on timing |
+| d1ac2a6e: the simulation's last merge waits for the end of a reservation | As strict: the assertion and its time limit are unchanged. It does not wait for a `bulk_overlap`, which can at worst give a false failure |
+| 4c405ee6: only a result of the manifest's epoch explains an install | Stricter |

@@ -16,6 +16,6 @@
 
 **Cost:** The estimate is two bytes a character, so a query with tens of megabytes of arguments in one row reaches its limit sooner than it must.
 
-**Remains:** The text that planning computes is limited, but not reserved.
+**Remains:** The text that planning computes is limited, but not reserved. Nor are the bytes of a query's text constants, of which a tester counted up to 400 MB by reading. Concurrent statements could so exhaust a heap; nobody has tried.
 
 **Test:** `RepeatedArgumentMemoryTest`.

@@ -16,4 +16,6 @@ only the first copy was reserved. Rows in memory and whole pages share their byt
 
 **Cost:** A lookup that both filters and returns a column with over 4 KiB of text decodes that page.
 
+**Runs:** With the fix, no process ended in those two scenarios and two more of `copied_columns`. That short run still failed, because it reserved 1.58 times the measured memory. The long run was not repeated.
+
 **Test:** `RepeatedGatherTest.sharesLargeValueOfSparseWindow`.
