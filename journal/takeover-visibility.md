@@ -1,6 +1,7 @@
 # Queries and installs of a new owner at the peak
 
 **Result. The stall at full size is traced, and only partly removed.** Queries still stall for 3.7 to 5.6 s after a kill at 960,000 rows/s, and two of three runs refused writes.
+In [one run of the whole workload](#the-whole-workload) on `3d98a03c`, a kill stalled queries for 3.4 s and a pause for 7.9 s, and writes were refused after both.
 
 ## Problem
 
@@ -55,6 +56,19 @@ the final comparison. No logged answer was wrong. These are all the runs. The pa
 | `6289d0a6` | 4 | 1.1, 5.6 | 3.0 | 218 | 0 |
 
 The ranges overlap, so these runs show no gain.
+
+## The whole workload
+
+`3d98a03c`, the release candidate of 0.5.0, **failed** its one run of the unchanged workload at multiplier 8: seed 811105, on a fresh machine with 32 AMD EPYC cores and 7 s of steal. No answer was wrong.
+
+| Fault | Longest write, query, s | Refused writes | Nodes' running cores, of 12 |
+|---|---|---|---|
+| Kill at 106 s | 1.8, 3.4 | 38, at 111 s | 10.7 to 11.9 from 107 to 113 s, against 5.5 before |
+| Pause from 206 to 214 s | 5.1, 7.9 | 6,363: from 208 to 219 s, and at 227 and 233 s | 10.9 to 11.9 from 207 to at least 216 s |
+
+The targets are 1 s and 1.5 s. The table has the report's figures for each event. Just after the pause, the write p99 of one second was 6.3 s.
+The run failed on the refusals, and on write p99s of 368 to 525 ms in the phase after the pause, against a limit of 250 ms. The worst p99s of lookups and range scans in the checked phases were 33 and 58 ms, and range scans were refused 753 times.
+It ingested 959,980 rows/s, with a peak backlog of 984,000 and 47.9 GB of disk. The nodes took 8.05 CPU-seconds per million rows, against 6.7 [without node faults](sale-at-13.md#runs).
 
 ## What remains
 
