@@ -131,6 +131,7 @@ updated when the code changes; [docs/internals](../docs/internals/README.md) des
 
 - [What the simulation found, and whether it can find anything](simulation.md)
 - [The cost of a simulation seed](simulation-cost.md)
+- [The simulation's long runs for 0.5.0](simulation-runs.md)
 - [Safety rules as named switches](safety-rule-switches.md)
 - [Rule removals that were found late](rule-removal-seeds.md)
 - [An independent check of the promises](promise-check.md)

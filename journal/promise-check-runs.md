@@ -102,6 +102,13 @@ So both query gaps came while a shard of the probed table changed its epoch on a
 
 After the power loss of all servers, the blob servers took 16, 24 and 42 s to start, and the first two waited for the third, which was again the one with the most steal. Writes resumed 8 s after the store had a leader.
 
+## On one machine, at `4c405ee6`
+
+The whole check with 21 faults, once, on 12 CPUs of its own while the machine's other 20 were busy. No row was wrong or lost in 2,831,565 checked rows, and no process failed.
+
+**It failed on two query gaps, of 4.0 and 2.1 s,** 50 and 54 s after the servers were healthy again from the total outage. Their cause was not traced. The run of `b8cd3657` also had a query gap after that outage, so
+the fix of the drop markers was not the whole cause.
+
 ## The SIGHUP of `b8cd3657`
 
 Its sender was not found, and it did not recur.
