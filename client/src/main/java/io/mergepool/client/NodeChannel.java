@@ -6,6 +6,7 @@ import io.grpc.ClientStreamTracer;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** One TCP connection of a {@link NodeConnection}. The server handles all of its small requests on one thread. Thread-safe. */
@@ -15,6 +16,8 @@ final class NodeChannel {
     final IngestStreamPool ingestStreams = new IngestStreamPool(this);
     /** The small ingests in flight. */
     final AtomicInteger ingestCount = new AtomicInteger();
+    /** Whether a call has requested a probe since the last one on this channel. */
+    final AtomicBoolean needsProbe = new AtomicBoolean();
 
     private volatile long lastReceiptNanos = System.nanoTime();
 

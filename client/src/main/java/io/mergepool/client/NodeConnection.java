@@ -190,12 +190,26 @@ final class NodeConnection {
         requestProbe(lastProbedChannel);
     }
 
-    /** Starts a probe on {@code channel} in the background, unless one of any channel is running or has just ended. */
-    void requestProbe(NodeChannel channel) {
+    /** Channels take turns, because the calls on one that responds could otherwise start every probe. */
+    private NodeChannel selectProbedChannel(NodeChannel requestedChannel) {
+        int lastIndex = channels.indexOf(lastProbedChannel);
+        for (int offset = 1; offset <= channels.size(); offset++) {
+            NodeChannel channel = channels.get((lastIndex + offset) % channels.size());
+            if (channel.needsProbe.getAndSet(false)) {
+                return channel;
+            }
+        }
+        return requestedChannel;
+    }
+
+    /** Starts a probe in the background, unless one is running or has just ended. {@code requestedChannel} gets one in its turn. */
+    void requestProbe(NodeChannel requestedChannel) {
+        requestedChannel.needsProbe.set(true);
         if (System.nanoTime() - lastProbeEndNanos < PROBE_INTERVAL.toNanos()
                 || !isProbeRunning.compareAndSet(false, true)) {
             return;
         }
+        NodeChannel channel = selectProbedChannel(requestedChannel);
         lastProbedChannel = channel;
         channels.forEach(other -> other.transport.resetConnectBackoff());
         if (System.nanoTime() - lastSlowProbeNanos > TIMEOUT_RESET_INTERVAL.toNanos()) {
@@ -237,6 +251,8 @@ final class NodeConnection {
         // A server in graceful shutdown refuses new calls but still completes the old ones.
         if (isSilent) {
             failedProbeCount++;
+            // Every waiting call fails now, and the silent channel must be the next to answer.
+            channels.forEach(other -> other.needsProbe.set(false));
             timeoutDoublingCount = Math.min(MAX_TIMEOUT_DOUBLING_COUNT, timeoutDoublingCount + 1);
         }
         lastProbeEndNanos = System.nanoTime();

@@ -76,6 +76,31 @@ class NodeChannelTest {
     }
 
     @Test
+    void probesSilentChannelAlthoughAnotherStartsEveryProbe() throws InterruptedException {
+        firstSilentIndex = connectionCount.get() + 1;
+        try (NodeConnections connections = new NodeConnections(addresses, TlsSettings.DISABLED)) {
+            NodeConnection connection = connections.selectConnection(null);
+            while (connectionCount.get() < firstSilentIndex) {
+                connection.requestProbe(connection.getMainChannel());
+                Thread.sleep(10);
+            }
+            NodeChannel silentChannel = Stream.generate(connection::acquireIngestChannel)
+                    .limit(NodeConnection.MAX_MAIN_CHANNEL_INGEST_COUNT + 1L)
+                    .toList()
+                    .getLast();
+
+            long deadlineNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+            while (connection.getFailedProbeCount() == 0 && System.nanoTime() - deadlineNanos < 0) {
+                connection.requestProbe(connection.getMainChannel());
+                connection.requestProbe(silentChannel);
+                Thread.sleep(10);
+            }
+
+            assertThat(connection.getFailedProbeCount()).isPositive();
+        }
+    }
+
+    @Test
     void fillsEachIngestChannelUpToItsTargetAndThenAllEvenly() {
         try (NodeConnections connections = new NodeConnections(addresses, TlsSettings.DISABLED)) {
             NodeConnection connection = connections.selectConnection(null);
